@@ -32,8 +32,7 @@ The simulator found one mistake in the first build. The comparison of copies wal
 **Cost.** One more row for 24 hours in each table and owner that a request writes, at every holder: the id and its fingerprints. With a standby the id's record is kept twice. At an heir, each request with an id takes one more look-up for
 each table and owner that a retired port wrote. Throughput was not measured. With no standby the repeat gets `55T05`, and not its answer. A request of which part was kept must be mended by hand.
 
-**What it does not cover.** `restored_request_repeats_at_heir.py` is expected to fail. Backups have no receipts. So a restored request can run again if its port is lost
-within 24 hours of the restore, with no standby as its heir and no `--backup`.
+**What it missed.** [Restored requests](restored_request_repeats_at_heir.md), [changes of the schema](heir_runs_schema_request_again.md) and [writes to a group alone](heir_runs_group_request_again.md).
 
 **Test.** `repeat_at_heir_doubles_surviving_effect.py`, `backup_confirms_write_that_copy_lacks.py` and `heir_runs_half_kept_request_again.py` in `tests/defects/takeover`. `tests/promises/takeovers.py` draws clusters at random.
 In 51 of its takeovers, of 17,469 repeats none took effect twice or was confirmed without its effect, and all 3,258 that had been answered under `await_standby` got that answer. 1,795 got `55T07`. Before the fix, two takeovers had 477 faults.

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Context;
 use bytes::Bytes;
-use tidemark_base::{Fragment, OwnerId, Position, encoding};
+use tidemark_base::{Fragment, OwnerId, Position, Provenance, encoding};
 use tidemark_core::LogIndex;
 use tidemark_core::archive::Replay;
 
@@ -66,6 +66,12 @@ pub fn restore_with_catalogs(bucket: &Bucket, choice: &Choice, sink: Sink) -> an
     merge.segments(bucket, choice, sink)
 }
 
+/// A row loses its position here, but the heir of a lost site judges a request id by that.
+fn row_of(key: Bytes, position: Position, value: Option<Bytes>) -> (Bytes, Option<Bytes>) {
+    let is_id = Fragment::of(&key).is_requests();
+    (key, value.map(|it| if is_id { Provenance::stamp(&it, position).into() } else { it }))
+}
+
 impl Merge<'_> {
     fn bases(&self, bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<()> {
         let mut parts = Vec::new();
@@ -97,7 +103,7 @@ impl Merge<'_> {
         while !part.is_empty() {
             let (key, position, value) = pop_row(&mut part)?;
             match self.authority_over(&key, position) {
-                Some(authority) if authority == site => rows.push((key, value)),
+                Some(authority) if authority == site => rows.push(row_of(key, position, value)),
                 #[cfg(debug_assertions)]
                 Some(_) if crate::is_planted("MergeEveryBase") => self.hold(&key, position, value.as_deref()),
                 Some(_) => {}
@@ -163,7 +169,7 @@ impl Merge<'_> {
     /// It takes copies, since a slice would keep its whole object in memory. Notes concern only work on the schema that was under way.
     fn hold(&self, key: &[u8], position: Position, value: Option<&[u8]>) {
         if position <= self.position && Fragment::of(key) != Fragment::NOTES {
-            let row = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+            let row = row_of(Bytes::copy_from_slice(key), position, value.map(Bytes::copy_from_slice));
             self.waiting.lock().expect("no thread panics").entry(position).or_default().push(row);
         }
     }

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::{
-    CatalogKeys, CatalogMark, Fragment, LayoutId, Mode, OwnerId, Placement, Position, Scratch, SiteId, Span, Summary,
-    TableId,
+    CatalogKeys, CatalogMark, Fragment, LayoutId, Mode, OwnerId, Placement, Position, Provenance, Scratch, SiteId,
+    Span, Summary, TableId,
 };
 
 /// The reads and writes of one run. It sees its own writes.
@@ -376,15 +376,6 @@ pub struct RequestRecord {
     pub value: Bytes,
     /// How much of the value tells which request it is. The rest is the answers.
     pub header_bytes: usize,
-}
-
-/// Where a transaction ran, and the layouts and owners that it wrote.
-#[derive(Encode, Decode)]
-pub struct Provenance {
-    #[n(0)]
-    pub site: SiteId,
-    #[n(1)]
-    pub parts: BTreeSet<(LayoutId, OwnerId)>,
 }
 
 /// See [`Access::trace_request`].

@@ -69,6 +69,10 @@ impl Fragment {
         Self { table: TableId { layout: LayoutId::REQUESTS, serial: Self::RECEIPTS | u32::from(layout.0) }, owner }
     }
 
+    pub fn is_requests(self) -> bool {
+        self == Self::requests(self.owner)
+    }
+
     pub fn is_receipts(self) -> bool {
         self.table.layout == LayoutId::REQUESTS && self.table.serial & !u32::from(u16::MAX) == Self::RECEIPTS
     }

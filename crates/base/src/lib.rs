@@ -19,6 +19,7 @@ mod placement;
 mod plan;
 mod plan_spec;
 mod position;
+mod provenance;
 mod retirement;
 mod scope;
 mod scratch;
@@ -27,7 +28,7 @@ mod time;
 
 pub use access::{
     Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, Fate, FunctionUses, Keeper, LaneTerms,
-    Operation, Page, Provenance, RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
+    Operation, Page, RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use backup::BackupSettings;
@@ -44,6 +45,7 @@ pub use placement::{
 pub use plan::{FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position, Sequence};
+pub use provenance::Provenance;
 pub use retirement::{Retirement, RetirementRequest, RetirementStep};
 pub use scope::Scope;
 pub use scratch::Scratch;

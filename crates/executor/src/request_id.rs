@@ -274,6 +274,7 @@ struct Header {
     /// Where the id itself has been cut out of the encoded answers. `tidemark.request_id` returns it, and the key has it already.
     #[n(13)]
     name_at: Option<usize>,
+    /// A backup and a restore find it by this index.
     #[n(14)]
     provenance: Option<Provenance>,
 }

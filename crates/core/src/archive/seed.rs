@@ -29,6 +29,11 @@ impl Seed {
         Version { position: ROWS_AT, number: 1, value }
     }
 
+    /// The row that goes with the request id that has this key.
+    pub fn receipt_for(id_key: &[u8]) -> (Bytes, Bytes) {
+        crate::run::receipt_for_restored(id_key)
+    }
+
     /// `stream_id` must be the same for all of the site's nodes.
     pub fn new(plan: &Plan, site: SiteId, stream_id: u64, catalog: &[(Bytes, Bytes)], format: Format) -> Self {
         let (placement, entry) = (&plan.placement, EntryId { term: Term(1), index: LogIndex(1) });

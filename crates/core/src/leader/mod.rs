@@ -186,11 +186,11 @@ impl Leader {
         self.scheduler.is_held_by_long_run()
     }
 
-    /// Puts an event in the log that concerns neither rows nor the clock.
     pub fn context(&self) -> &Context {
         &self.context
     }
 
+    /// Puts an event in the log that concerns neither rows nor the clock.
     pub fn propose(&mut self, event: Event) {
         self.pending.record(event);
     }

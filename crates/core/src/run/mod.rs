@@ -34,6 +34,7 @@ pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
+pub(crate) use self::receipts::receipt_for_restored;
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::read::{Pin, ReadRequest, View};

@@ -3,17 +3,20 @@
 //! A transaction's rows go to different sites, by layout and owner, and each such *part* may outlive its writer or not. So a commit
 //! under a request id leaves a receipt in each part, which lists all of them. A receipt is [placed like the rows](Fragment::receipts)
 //! of its part. Whatever streams, reseeds, fills or gathers those takes it along, and so it is in a copy exactly if they are.
-//! Only an unfinished reseed can have a receipt without its rows, and a [cut](tidemark_base::Cut) tells of that.
+//! Only an unfinished reseed can have a receipt without its rows, and a [`Cut`] tells of that.
+//!
+//! Some effects can outlive a site in no rows that its heir gets: a change of the schema, a write to a group that has other members,
+//! and whatever came from a backup. Their receipts go with the site's [`LayoutId::HOME`] rows, which every site holds.
 //!
 //! Receipts are under neither rule, since nobody reads them while their writer can commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance, RequestRecord, SiteId, Stop,
-    Trace, adapter,
+    Access, Cut, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance, RequestRecord, SiteId,
+    Stop, Trace, adapter,
 };
 use tidemark_wire::stream::Write;
 
@@ -32,10 +35,17 @@ struct Receipt {
     record: Bytes,
 }
 
+/// Its key and value. It says only that the id was used, so an heir that lacks the id's own row is in doubt.
+pub(crate) fn receipt_for_restored(id_key: &[u8]) -> (Bytes, Bytes) {
+    let key = Fragment::receipts((LayoutId::HOME, Fragment::of(id_key).owner)).receipt_key(id_key);
+    (key, encode(&Receipt { parts: BTreeSet::new(), record: Bytes::new() }))
+}
+
 impl Run<'_> {
     pub(super) fn own_provenance(&self) -> Option<Provenance> {
         let written = self.writes.fragments().filter(|it| it.table.layout != LayoutId::REQUESTS);
-        let provenance = || Provenance { site: self.site(), parts: written.map(Fragment::placed_as).collect() };
+        let provenance =
+            || Provenance { site: self.site(), parts: written.map(Fragment::placed_as).collect(), position: None };
         (self.frontier.changes.course.format >= Format::ELEVEN).then(provenance)
     }
 
@@ -43,7 +53,7 @@ impl Run<'_> {
     pub(super) fn judge_restored(
         &mut self,
         id_key: &[u8],
-        Provenance { site, parts }: &Provenance,
+        Provenance { site, parts, position }: &Provenance,
     ) -> Result<Fate, Stop> {
         let (placement, home) = (self.rows.placement, OwnerId(site.0));
         if placement.is_sealed_site(*site) {
@@ -51,7 +61,9 @@ impl Run<'_> {
         }
         let id_key = Fragment::requests(home).key(&id_key[Fragment::BYTES..]);
         for &part in parts {
-            let Some(cut) = placement.cut(*site, part).filter(|cut| cut.has_copy) else { continue };
+            // The receipt may be gone although the rows are not: they may since have come from a backup of the heir.
+            let may_lack = |cut: &Cut| cut.has_copy && !position.is_some_and(|it| cut.covers(it));
+            let Some(cut) = placement.cut(*site, part).filter(may_lack) else { continue };
             let receipt = self.receipt_in(Fragment::receipts(part), &id_key)?;
             if receipt.is_none_or(|(position, _)| cut.is_torn && !cut.covers(position)) {
                 return Ok(Fate::InDoubt);
@@ -66,24 +78,42 @@ impl Run<'_> {
         // Answers may show any of the site's rows, so they go only to a standby, which holds all of those.
         let private = Fragment::private(Fragment::of(key).owner);
         let at_standby = (!self.view.context.holders_of_rows(private).is_empty()).then(|| private.placed_as());
-        let places = BTreeSet::from_iter(parts.iter().copied().filter(|it| it.0 != LayoutId::SCHEMA).chain(at_standby));
-        let write = |&place| {
+        let (placement, everywhere) = (self.rows.placement, (LayoutId::HOME, private.owner));
+        let of_rows = parts.iter().copied().filter(|it| it.0 != LayoutId::SCHEMA);
+        let of_schema = self.writes.changes_schema().then_some(everywhere);
+        let places = BTreeSet::from_iter(of_rows.clone().chain(at_standby).chain(of_schema));
+        // Its own id has yet to be written, so these are ids that it restores.
+        let restored = self.writes.within(Fragment::of(key));
+        let mut receipts = BTreeMap::from_iter(restored.map(|(id_key, ..)| receipt_for_restored(id_key)));
+        let mut leave = |place, length: usize| {
+            let receipt = Receipt { parts: parts.clone(), record: value.slice(..length) };
+            receipts.insert(Fragment::receipts(place).receipt_key(key), encode(&receipt));
+        };
+        let may_pass_heir_by = |part: (LayoutId, OwnerId)| {
+            placement.writers(part.1).len() > 1
+                && self.view.context.holders_of_rows(Fragment::receipts(part)).len() + 1 < placement.sites().count()
+        };
+        if of_rows.clone().any(may_pass_heir_by) {
+            leave(everywhere, 0);
+        }
+        for &place in &places {
             let length = match () {
                 () if Some(place) == at_standby && value.len() <= RECORD_BYTES_MAX => value.len(),
                 () if header_bytes * places.len() <= RECORD_BYTES_MAX => *header_bytes,
                 () => 0,
             };
-            let value = encode(&Receipt { parts: parts.clone(), record: value.slice(..length) });
-            Write { key: Fragment::receipts(place).receipt_key(key), operation: Operation::Insert, number: 1, value }
-        };
-        places.iter().map(write).collect()
+            leave(place, length);
+        }
+        receipts.into_iter().map(|(key, value)| Write { key, operation: Operation::Insert, number: 1, value }).collect()
     }
 
     /// See [`Access::trace_request`].
     pub(super) fn trace(&mut self, id_key: &[u8]) -> Result<Option<Trace>, Stop> {
         let (frontier, home) = (self.frontier, Fragment::of(id_key).owner);
         let mut found = Vec::new();
-        for receipts in frontier.receipts_from(SiteId(home.0)) {
+        // Those with which a restored site began have come in no stream.
+        let everywhere = Fragment::receipts((LayoutId::HOME, home));
+        for receipts in frontier.receipts_from(SiteId(home.0)).filter(|&it| it != everywhere).chain([everywhere]) {
             found.extend(self.receipt_in(receipts, id_key)?.map(|(position, it)| (position, receipts.placed_as(), it)));
         }
         let Some(&(position, _, ref receipt)) = found.iter().max_by_key(|(at, _, it)| (*at, it.record.len())) else {

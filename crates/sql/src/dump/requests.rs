@@ -1,12 +1,12 @@
 //! Used request ids, on their way to and from a backup.
 //!
 //! The executor keeps an id under its role's serial, which is another in each cluster. So here a role goes by its name, and the
-//! founder by the empty one. A record is a header and then the answers, and both are passed on as they are.
+//! founder by the empty one. A record is a header and then the answers, which are passed on as they are but for the [`Provenance`].
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Fragment, OwnerId, Span};
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Provenance, Span};
 use tidemark_value::{SqlError, Value};
 
 use super::require_administrator;
@@ -78,7 +78,7 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
             // Nobody can repeat the request of a role that has been dropped.
             let Some(role) = roles.get(&serial) else { continue };
             let record = if row.value.len() > RECORD_BYTES_MAX { header_of(&row.value)? } else { &row.value };
-            let id = Value::text(id);
+            let (id, record) = (Value::text(id), &Provenance::stamp(record, row.position)[..]);
             rows.push([Value::Bytea(place.into()), Value::text(role), id, Value::Bytea(record.into())]);
             bytes += key.len() + record.len();
             if rows.len() == PAGE_ROWS || bytes >= PAGE_BYTES {
@@ -98,6 +98,9 @@ pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Ac
     let unknown = || fail(sqlstate::COPY_TOO_STALE, format!("this site has not heard of role \"{role:.63}\""));
     let serial = if role.is_empty() { 0 } else { Role::find(role, access)?.ok_or_else(unknown)?.serial };
     let owner = access.placement().owner_of(access.site());
+    // Only an heir judges an id. To any other site the provenance is that of another cluster, whose numbers mean something else.
+    let inherited =
+        Vec::from_iter(access.placement().homes_written_by(access.site()).filter(|&it| it != access.site()));
     for pair in ids.iter().zip(records) {
         let (Value::Text(id), Value::Bytea(record)) = pair else {
             return Err(SqlError::invalid_parameter("a request id and its record cannot be NULL").into());
@@ -107,7 +110,8 @@ pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Ac
             is_used |= access.get(key)?.is_some();
         }
         if !is_used {
-            access.put(keys.swap_remove(0), Bytes::copy_from_slice(record))?;
+            let record = Provenance::replace(record, |it| inherited.contains(&it.site).then_some(it));
+            access.put(keys.swap_remove(0), record.into())?;
         }
     }
     Ok(Value::VOID)

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use ring::digest::{SHA256, digest};
 use tidemark_archive::{Bucket, Choice, Rows};
-use tidemark_base::{Fragment, OwnerId, Placement, PlacementSpec, SiteId};
+use tidemark_base::{Fragment, OwnerId, Placement, PlacementSpec, Provenance, SiteId};
 use tidemark_core::Batch;
 use tidemark_core::archive::Seed;
 use tidemark_plan::Cluster;
@@ -40,7 +40,17 @@ pub fn fill(
         DataFolder::begin_filling(path, &identity, (MEMORY_BYTES / sites.len()).clamp(16 << 20, 512 << 20))
     };
     let firsts = sites.values().map(|nodes| open(nodes[0])).collect::<Result<Vec<_>, _>>()?;
-    let write = |rows: Rows| {
+    let write = |mut rows: Rows| {
+        let mut receipts = Vec::new();
+        for (key, value) in &mut rows {
+            if let Some(record) = value.as_mut().filter(|_| Fragment::of(key).is_requests()) {
+                // It speaks of the cluster that was backed up.
+                *record = Provenance::replace(record, |_| None).into();
+                receipts.push(Seed::receipt_for(key));
+            }
+        }
+        rows.extend(receipts.into_iter().map(|(key, value)| (key, Some(value))));
+        rows.sort_by(|one, other| one.0.cmp(&other.0));
         for (&site, folder) in sites.keys().zip(&firsts) {
             let fragments = rows.chunk_by(|(one, _), (next, _)| one[..Fragment::BYTES] == next[..Fragment::BYTES]);
             let held = fragments.filter(|rows| placement.holding(site, Fragment::of(&rows[0].0)).is_some());

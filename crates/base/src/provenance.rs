@@ -1,0 +1,42 @@
+//! What the record of a request id says of where its transaction wrote, and how backups and restores amend that.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+
+use crate::{LayoutId, OwnerId, Position, SiteId, encoding};
+
+/// The index of the provenance in the header with which the executor begins a record.
+const FIELD: u64 = 14;
+
+/// Where a transaction ran, and the layouts and owners that it wrote.
+#[derive(Encode, Decode)]
+pub struct Provenance {
+    #[n(0)]
+    pub site: SiteId,
+    #[n(1)]
+    pub parts: BTreeSet<(LayoutId, OwnerId)>,
+    /// Where it committed. It is added for a backup, since the id's row gets another position when it is restored.
+    #[n(2)]
+    pub position: Option<Position>,
+}
+
+impl Provenance {
+    /// The record whose row was written at `position`, as a backup gives it.
+    pub fn stamp(record: &[u8], position: Position) -> Vec<u8> {
+        Self::replace(record, |it| Some(Self { position: it.position.or(Some(position)), ..it }))
+    }
+
+    /// The record with another provenance, if it has one.
+    pub fn replace(record: &[u8], replace: impl FnOnce(Self) -> Option<Self>) -> Vec<u8> {
+        let replaced = || {
+            let mut decoder = minicbor::Decoder::new(record);
+            decoder.array().ok()?.filter(|&fields| fields > FIELD)?;
+            (0..FIELD).try_for_each(|_| decoder.skip()).ok()?;
+            let before = &record[..decoder.position()];
+            let new = encoding::encode(&replace(decoder.decode().ok()?));
+            Some([before, &new, &record[decoder.position()..]].concat())
+        };
+        replaced().unwrap_or_else(|| record.to_vec())
+    }
+}
