@@ -8,6 +8,6 @@
 
 **Still open.** One attempt named the format in a second event, once all the others had confirmed that the site was new, and each had said in its ping that it was new too or had that format in force.
 That worked beside real nodes of `d253b174`. But at least four of the simulator's staged tests failed with it: two of `gatherings`, where a restarted site still had its tail, and two of `many_ports`.
-The likely cause is that it shifts the start of every simulated run. That was not confirmed, so it was undone.
+They pass without it, so it was undone. The likely cause, not confirmed, is that it shifts the start of every simulated run.
 
 **Test.** `tests/defects/takeover/emptied_site_takes_new_format.py`, which is expected to fail.
