@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use tidemark_base::{LayoutId, Mode, Plan, Position};
+use tidemark_base::{Fragment, LayoutId, Mode, Plan, Position};
 use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
@@ -77,20 +77,23 @@ pub fn check(
 }
 
 /// If `commit` ends a retry whose lease stopped the clock, and ran at that very tick: when the retry asked for the lease.
-/// Such a lease is one for a block that has read rows which other sites write.
+/// Such a lease is one for a block that has read, or queued for, rows which other sites write.
 fn lease_asked_at(history: &History, plans: &[&Plan], commit: &Submission, at: Position) -> Option<Duration> {
     let Some(Queueing::Leave(locker)) = commit.queueing else { return None };
     let is_its_own = |it: &&Submission| matches!(it.queueing, Some(Queueing::Join(other, _)) if other == locker);
     let site = commit.node.site;
-    let is_written_elsewhere = |seen: &Observation| {
+    let is_written_elsewhere = |fragment: Fragment| {
         let placements = plans.iter().map(|plan| &plan.placement).filter(|placement| placement.has_site(site));
-        let mut holdings = placements.filter_map(|placement| placement.holding(site, seen.fragment()));
-        !seen.fragment().is_schema() && holdings.any(|holding| holding.mode != Mode::Own)
+        let mut holdings = placements.filter_map(|placement| placement.holding(site, fragment));
+        !fragment.is_schema() && holdings.any(|holding| holding.mode != Mode::Own)
     };
     let mut asked_at = None;
     for join in history.submissions.range(..commit.program.id).rev().map(|(_, it)| it).filter(is_its_own) {
         let Some((_, Outcome::Finished(granted))) = &join.ended else { break };
-        let stops_clock = join.is_retry && transcript_of(granted).iter().any(is_written_elsewhere);
+        let Some(Queueing::Join(_, rows)) = &join.queueing else { break };
+        let read = transcript_of(granted).into_iter().map(|seen| seen.fragment());
+        let stops_clock =
+            join.is_retry && read.chain(rows.iter().map(|key| Fragment::of(key))).any(is_written_elsewhere);
         // Only a lease with deferred rows goes on through the block's next request.
         let has_all_rows = granted.turn.as_ref().is_none_or(|it| it.deferred.is_empty());
         if !stops_clock || granted.position.tick != at.tick || asked_at.is_some() && has_all_rows {
