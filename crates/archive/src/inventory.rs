@@ -48,6 +48,13 @@ pub struct Choice {
     pub(crate) sequels: Vec<Sequel>,
 }
 
+impl Choice {
+    /// How far a site's writes are read, if that is short of the position.
+    pub fn end_of(&self, site: &str) -> Option<Position> {
+        Some(self.sites.get(site)?.through).filter(|&through| through < self.position)
+    }
+}
+
 /// One site's part of a [`Choice`].
 pub(crate) struct Thread {
     pub chain: Chain,

@@ -1,12 +1,13 @@
 //! How far behind a node's copies are, and the fences on them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Holding, LayoutId, Mode, Moment, SiteId, Span, TableId};
+use tidemark_base::{Fragment, Holding, Keys, LayoutId, Mode, Moment, SiteId, Span, TableId};
 use tidemark_wire::promises::FenceKind;
 
 use crate::View;
+use crate::rules::Read;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyStatus {
@@ -17,6 +18,17 @@ pub struct CopyStatus {
     pub lag_ms: u64,
     /// A position.
     #[serde(default)]
+    pub complete_through: String,
+    /// If it has several writers: those that it waits for, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub awaited: BTreeMap<String, AwaitedWriter>,
+}
+
+/// How far a copy has one writer's updates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitedWriter {
+    pub lag_ms: u64,
+    /// A position.
     pub complete_through: String,
 }
 
@@ -42,13 +54,17 @@ impl View {
             let late = late.copied().filter(|it| it.table.layout == layout && it.owner == owner);
             let any = Fragment { table: TableId { layout, serial: 0 }, owner };
             let fragments = fenced.chain(late).chain([any]).collect::<BTreeSet<_>>();
-            let states = Vec::from_iter(fragments.into_iter().filter_map(|fragment| self.copy_state(now, fragment)));
+            let states = Vec::from_iter(fragments.iter().filter_map(|&fragment| self.copy_state(now, fragment)));
             CopyStatus {
                 table: placement.layout_name(layout).map(str::to_owned),
                 owner: placement.owner_name(owner).to_owned(),
                 mode: placement.shown_mode(owner, holding),
                 lag_ms: states.iter().map(|it| it.lag_ms).max().unwrap_or_default(),
                 complete_through: states.iter().map(|it| it.complete_through).min().unwrap_or_default().to_string(),
+                awaited: match placement.writers(owner) {
+                    [_] => BTreeMap::new(),
+                    _ => self.awaited_writers(now, holding, &fragments),
+                },
             }
         };
         let homes =
@@ -59,6 +75,26 @@ impl View {
             Some((LayoutId::HOME, owner, holding))
         });
         placement.holdings(self.site()).chain(of_homes).map(describe).collect()
+    }
+
+    fn awaited_writers(
+        &self,
+        now: Moment,
+        holding: &Holding,
+        fragments: &BTreeSet<Fragment>,
+    ) -> BTreeMap<String, AwaitedWriter> {
+        let (placement, mut ends) = (self.context.placement(), BTreeMap::new());
+        for span in fragments.iter().map(|it| it.span()) {
+            let whole = Read::whole(Keys::Span(&span.start, &span.end));
+            for limit in self.frontier.limits(placement, holding, whole, self.position()) {
+                let end = ends.entry(limit.writer).or_insert(limit.through);
+                *end = limit.through.min(*end);
+            }
+        }
+        BTreeMap::from_iter(ends.into_iter().map(|(writer, end)| {
+            let lag_ms = self.time.at(now).since(end.tick).as_millis() as u64;
+            (self.context.name(writer).to_owned(), AwaitedWriter { lag_ms, complete_through: end.to_string() })
+        }))
     }
 
     pub(crate) fn fences(&self, now: Moment) -> Vec<FenceStatus> {

@@ -28,6 +28,9 @@ pub const SUMS: &str = "SHA256SUMS";
 pub struct Manifest {
     format: u32,
     pub position: String,
+    /// The owners whose rows are whole only up to a position of their own, where a lost site's part of a continuous backup ends.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ends: BTreeMap<String, String>,
     /// The id of the cluster that it was made of, if that has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
@@ -169,6 +172,7 @@ impl Manifest {
         Ok(Self {
             format: FORMAT,
             position,
+            ends: BTreeMap::new(),
             cluster: None,
             owners,
             tables,

@@ -10,16 +10,12 @@ use tidemark_harness::Writer;
 use tidemark_plan::Cluster;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
+use super::unsaved_values;
 use crate::commands::apply::standing::Standing;
 use crate::commands::apply::{nodes, progress};
 use crate::commands::retire::{indexes, moved_rows};
 use crate::local::Folder;
 use crate::output::say;
-
-/// Values that a site drew after its backup ended may be in others' rows. It skips half of what is left of the block that it was in.
-const SKIP_DRAWN_VALUES: &str = "SELECT setval(sequence_name, first_value / 2 + last_value / 2) FROM (\
-    SELECT DISTINCT ON (sequence_name) * FROM tidemark.sequence_blocks WHERE abs(last_value::numeric - first_value) > 1 \
-    ORDER BY sequence_name, first_value * sign(last_value::numeric - first_value)) AS present";
 
 pub async fn accept(folder: &Folder) -> anyhow::Result<()> {
     let standing = Standing::ask(folder, &folder.roster()?).await?;
@@ -28,9 +24,8 @@ pub async fn accept(folder: &Folder) -> anyhow::Result<()> {
     let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
     indexes::require_none(&indexes::mend(&endpoints, &topology).await?)?;
     moved_rows::require_none_of(&endpoints, &topology, |_| owners.clone()).await?;
-    let skip = format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; {SKIP_DRAWN_VALUES}");
     for site in topology.sites.iter().filter(|site| owners.contains(&site.as_str())) {
-        let skipped = Writer::new(endpoints.direct(site)?, 0).read(&skip).await;
+        let skipped = unsaved_values::skip(Writer::new(endpoints.direct(site)?, 0)).await;
         skipped.with_context(|| format!("cannot move the sequences on at {site}"))?;
     }
     close_only(folder, &[]).await?;

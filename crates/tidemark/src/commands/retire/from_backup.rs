@@ -49,7 +49,8 @@ impl Backup {
     /// The position as of which it has the rows of `owner` in `table`, if it has them.
     pub fn position_of(&self, table: &str, owner: &str) -> Option<&str> {
         let has_table = self.manifest.tables.iter().any(|it| is_named(&it.name, table));
-        (has_table && !self.manifest.lacking.contains(owner)).then_some(&self.manifest.position)
+        let position = self.manifest.ends.get(owner).unwrap_or(&self.manifest.position);
+        (has_table && !self.manifest.lacking.contains(owner)).then_some(position)
     }
 
     /// Gives the heir the request ids that `site` answered for. That does no harm if it has them already. It must come first: the

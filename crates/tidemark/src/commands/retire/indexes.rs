@@ -15,7 +15,7 @@ pub async fn mend(endpoints: &Endpoints, survivors: &Topology) -> anyhow::Result
         let (mut writer, mut from) = (Writer::new(endpoints.direct(site)?, 0), String::new());
         loop {
             let query = format!(
-                "SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT next_key, breach FROM tidemark.mend_indexes({}::bytea)",
+                "SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT next_key, duplicate FROM tidemark.mend_indexes({}::bytea)",
                 literal(&from)
             );
             let rows = writer.read(&query).await.with_context(|| format!("cannot mend the indexes at {site}"))?.rows;

@@ -53,6 +53,10 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
                 || placement.writers(owner).iter().all(|&site| !survivors.contains(placement.site_name(site)))
         }),
     }
+    for &owner in &owners {
+        let ends = placement.authors(owner).iter().filter_map(|&site| choice.end_of(placement.site_name(site)));
+        manifest.ends.extend(ends.min().map(|end| (placement.owner_name(owner).to_owned(), end.to_string())));
+    }
     let with_request_ids = matches!(wanted, Wanted::Lost { with_request_ids: true, .. });
     let id_of = |table: &Table| ids.get(&table.qualified_name()).copied().context("a table has no id");
     let tables: Vec<TableId> = manifest.tables.iter().map(id_of).collect::<Result<_, _>>()?;

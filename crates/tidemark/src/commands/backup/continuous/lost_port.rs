@@ -63,7 +63,7 @@ pub async fn extract_sites(
             // The copies no longer tell once the site has been removed.
             let noted = note_of_copies(&dir, site);
             if unremoved.contains(site) {
-                // A copy with several lost writers ends where the first of them did.
+                // An earlier release does not tell a group's writers apart. Its copy is taken to end where the first of them did.
                 let is_own = |copy: &&Stalled| copy.writers.iter().min_by_key(|it| end_of(it)) == Some(site);
                 let ends = copies.iter().filter_map(|of_node| of_node.iter().filter(is_own).map(|it| it.through).min());
                 std::fs::write(&noted, ends.max().map_or(saved, |end| end.min(saved)).to_string())?;
@@ -106,11 +106,19 @@ async fn stalled_copies(folder: &Folder, sites: &[String]) -> anyhow::Result<Vec
     for status in statuses.into_iter().flatten() {
         let mut of_node = Vec::new();
         for copy in status.core.copies.iter().filter(|it| it.lag_ms >= STALLED_MS_MIN) {
-            let writers = roster.cluster.writers(&copy.owner).into_iter().filter(|writer| sites.contains(writer));
-            of_node.push(Stalled { writers: writers.cloned().collect(), through: copy.complete_through.parse()? });
+            let through: Position = copy.complete_through.parse()?;
+            // One that is sealed, or is being filled, says nothing of the stream.
+            if through == Position::MIN {
+                continue;
+            }
+            if copy.awaited.is_empty() {
+                let writers = roster.cluster.writers(&copy.owner).into_iter().filter(|writer| sites.contains(writer));
+                of_node.push(Stalled { writers: writers.cloned().collect(), through });
+            }
+            for (writer, it) in copy.awaited.iter().filter(|(_, it)| it.lag_ms >= STALLED_MS_MIN) {
+                of_node.push(Stalled { writers: vec![writer.clone()], through: it.complete_through.parse()? });
+            }
         }
-        // One that is sealed, or is being filled, says nothing of the stream.
-        of_node.retain(|it| it.through > Position::MIN);
         all.push(of_node);
     }
     Ok(all)
