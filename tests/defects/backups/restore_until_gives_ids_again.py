@@ -9,7 +9,7 @@ Right outcome: the restored cluster draws no value that the backup shows to have
 
 from _continuous import apply, await_saved, restored, said, sites_of, store
 from _limits import patiently
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cluster, connect, failed, sql, verdict
 
 SCHEMA = """CREATE SEQUENCE down INCREMENT -3; CREATE SEQUENCE moved AS integer;
 CREATE TABLE bookings (port text, id bigserial, down bigint DEFAULT nextval('down'), moved bigint DEFAULT nextval('moved'), PRIMARY KEY (port, id))"""
@@ -28,7 +28,7 @@ def book(sites, names, count):
 
 def grow(folder, toml):
     done = apply(folder, toml)
-    return not_staged(said(done)) if done.returncode else sites_of(folder)
+    return failed(said(done)) if done.returncode else sites_of(folder)
 
 
 with store() as (_, url):
@@ -43,6 +43,6 @@ with store() as (_, url):
         sql(a, "DROP TABLE bookings")
         await_saved(url, a)
     with restored(url, "--until", early) as (done, folder, sites):
-        sites or not_staged(said(done))
+        sites or failed(said(done))
         again = given & book(grow(folder, THREE), "ABC", 5)
 verdict(bool(again), f"values given to a second booking: {sorted(again)}")

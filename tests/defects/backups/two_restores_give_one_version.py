@@ -8,7 +8,7 @@ Right outcome: the second restore's versions are above the first's.
 
 from _continuous import await_saved, restored, said, store
 from _limits import patiently
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cluster, connect, failed, sql, verdict
 
 with store() as (_, url):
     with cluster(f'[sites]\nA = 1\n[backup]\nto = "{url}"\n') as (_, sites):
@@ -17,7 +17,7 @@ with store() as (_, url):
     versions = []
     for n in (1, 2):
         with restored(url) as (done, _, new):
-            new or not_staged(said(done))
+            new or failed(said(done))
             patiently(new["A"], f"UPDATE t SET n = {n}")
             versions.append(sql(connect(new["A"]), "SELECT _version FROM t")[0][0])
 verdict(not versions[0] < versions[1] < 2**53, f"the row's versions in the two restored clusters are {versions}")
