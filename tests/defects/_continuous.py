@@ -4,6 +4,8 @@ import contextlib
 import ctypes
 import json
 import os
+import re
+import socket
 import subprocess
 import tempfile
 import time
@@ -76,6 +78,18 @@ def apply(folder, toml, *options):
     with open(f"{folder}/../next.toml", "w") as file:
         file.write(toml)
     return tidemark(folder, "apply", f"{folder}/../next.toml", *options)
+
+
+def give_free_addresses(copy):
+    """Lets a copy of a cluster's folder run beside it. On a machine of its own, it could keep its addresses."""
+    with contextlib.ExitStack() as probes:
+
+        def free_address(_):
+            return f"127.0.0.1:{probes.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
+
+        text = re.sub(r"127\.0\.0\.1:\d+", free_address, open(f"{copy}/resolved-cluster.toml").read())
+    with open(f"{copy}/resolved-cluster.toml", "w") as file:
+        file.write(text)
 
 
 def exchange(one, other):

@@ -10,13 +10,11 @@ Right outcome: a restore to a position of the real cluster has that cluster's ro
 
 import json
 import os
-import re
 import shutil
-import socket
 import tempfile
 import time
 
-from _continuous import await_saved, is_saved
+from _continuous import await_saved, give_free_addresses, is_saved
 from _limits import must, patiently, restored, said, up
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
@@ -25,12 +23,6 @@ COUNT = "SELECT who, count(*) FROM t GROUP BY who ORDER BY who"
 
 def insert(site, low, who):
     return patiently(site, f"INSERT INTO t SELECT 'A', n, '{who}' FROM generate_series({low}, {low + 99}) n")
-
-
-def free_address(_):
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
 def run(rehearses):
@@ -46,10 +38,7 @@ def run(rehearses):
         sql(a := connect(real), COUNT), await_saved(url, a)
         try:
             if rehearses:
-                # On a machine of its own, it could keep its addresses.
-                text = re.sub(r"127\.0\.0\.1:\d+", free_address, open(f"{copy}/resolved-cluster.toml").read())
-                with open(f"{copy}/resolved-cluster.toml", "w") as file:
-                    file.write(text)
+                give_free_addresses(copy)
                 if not tidemark(copy, "up", "--detach", "--stop-with", str(os.getpid())).returncode:
                     twin = json.load(open(f"{copy}/endpoints.json"))["sites"]["A"]
                     patiently(twin, "DELETE FROM t WHERE port = 'A'"), insert(twin, 900, "rehearsal")

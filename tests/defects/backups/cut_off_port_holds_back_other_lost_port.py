@@ -38,6 +38,7 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     must(folder, "fault", "kill", "D")
     await_stall("D")
     # So C has saved further than D.
+    sql(a, "INSERT INTO invoices (o) VALUES ('A')")
     await_saved(url, a, "--without", "D")
     must(folder, "fault", "kill", "C")
     must(folder, "retire", "C", "D", "--heir", "A", "--backup", url, "--yes", "--lost", "--accept")

@@ -23,8 +23,9 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
     with store_down_for(path, "C"):
         sql(c, "INSERT INTO t VALUES ('C', 1)")
         sold = position(c)
-        while await_saved(url, connect(sites["D"]), "--without", "C") <= sold:
-            pass
+        sql(d := connect(sites["D"]), "INSERT INTO t VALUES ('D', 1)")
+        while await_saved(url, d, "--without", "C") <= sold:
+            sql(d, "UPDATE t SET k = k + 1 WHERE o = 'D'")
         must(folder, "fault", "kill", "C", "D")
     done = tidemark(folder, "retire", "C", "D", "--heir", "A", "--backup", url, "--yes", "--lost", "--accept")
     if done.returncode:
