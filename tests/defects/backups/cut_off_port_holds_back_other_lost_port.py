@@ -28,7 +28,9 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
         becomes(is_stalled, 60) or not_staged(f"A's copy of {owner} goes on")
 
     a, d = connect(sites["A"]), connect(sites["D"])
-    sql(a, "; ".join(f"CREATE TABLE {it} (o text, id bigserial, PRIMARY KEY (o, id))" for it in ("pools", "bookings", "invoices")))
+    sql(
+        a, "; ".join(f"CREATE TABLE {it} (o text, id bigserial, PRIMARY KEY (o, id))" for it in ("pools", "bookings", "invoices"))
+    )
     await_saved(url, a)
     must(folder, "fault", "partition", "C", "A,B,D")
     await_stall("G")
@@ -45,4 +47,6 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     invoices = patiently(sites["A"], COUNT % "invoices")
     patiently(sites["A"], SALE)
     bookings = patiently(sites["A"], COUNT % "bookings")
-verdict(not invoices == bookings == [(1,)], f"of one sale the heir has {invoices} invoices, and {bookings} bookings after its repeat")
+verdict(
+    not invoices == bookings == [(1,)], f"of one sale the heir has {invoices} invoices, and {bookings} bookings after its repeat"
+)

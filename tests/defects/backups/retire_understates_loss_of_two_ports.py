@@ -33,4 +33,7 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
     if patiently(sites["A"], "SELECT k FROM t WHERE o = 'C'") != []:
         not_staged("the sale was saved")
 since = dict(re.findall(r"rows of (\w): from the backup, so all since (\S+)", said(done)))
-verdict(not saved <= since["C"] < sold < since["D"], f"C had saved {saved}, and lost a sale at {sold}; told that all is lost since {since}")
+verdict(
+    not saved <= since["C"] < sold < since["D"],
+    f"C had saved {saved}, and lost a sale at {sold}; told that all is lost since {since}",
+)
