@@ -16,3 +16,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
   - `--carry` 910002119: a change of the schema took 4.3 s, with a limit of 4.1, while a site lost its power.
   - `--retire` 910002918: a write at a site whose clock had stalled was refused only after 43 s. It looks like the queue at a removed site, above.
 - `bench --style orm` and `locking` count stale plans under faults. A block that writes nothing commits at its snapshot, so it may use an old plan. Leaving those out was undone, since a short run then had none to judge.
+- `retire C D --backup URL --accept --timeout 60` ran out of time at "Opening the rows" in two clusters at once, on a machine with a load near 300. Later runs ended, and no log was kept.
