@@ -17,3 +17,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - `up` exited with 1 once, in `heir_cannot_run_ports_bookings`, beside dozens of other clusters. Its message was not kept; the scripts now print it.
 - One `apply` waited for rows for over two minutes under large writes and faults, and ended only after they had stopped.
 - ALTER TABLE and TRUNCATE succeed where PostgreSQL gives `55006` for a pending deferred check.
+- `retire C D --backup URL --accept --timeout 60` ran out of time at "Opening the rows" in two clusters at once, on a machine with a load near 300. Later runs ended, and no log was kept.
