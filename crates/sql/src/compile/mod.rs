@@ -59,7 +59,7 @@ pub use routine::{compile_function, failing_routine};
 use scope::Scope;
 pub use stored::{
     Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, literals_of_argument, literals_of_table,
-    literals_of_view, meaning, sequences_in_default,
+    literals_of_view, meaning, sequences_behind_default, sequences_in_default,
 };
 use variable::Variable;
 pub use view::compile_view;

@@ -19,6 +19,7 @@ impl Compiler<'_> {
 
     pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
         self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
+        self.unit.reads_clock |= function.volatility == Volatility::Stable;
         for (argument, &to) in arguments.iter().zip(function.arguments.iter()) {
             if argument.of.is_integer() && !to.is_integer() {
                 self.bind(|| Binding::Conversion(argument.of, to));

@@ -101,6 +101,26 @@ pub fn sequences_in_default(table: &Table, column: &TableColumn, access: &mut dy
     Ok(compiler.unit.sequences)
 }
 
+/// Those that its default names, and those that the functions which it calls do, at any depth.
+pub fn sequences_behind_default(table: &Table, column: &TableColumn, access: &mut dyn Access) -> Result<Vec<String>> {
+    let mut compiler = Compiler::new(access);
+    compiler.default(table, column)?;
+    let (mut sequences, mut callees, mut next) = (compiler.unit.sequences, compiler.unit.callees, 0);
+    while let Some(callee) = callees.get(next) {
+        next += 1;
+        let function = Catalog::new(access).functions(&callee.name)?.swap_remove(callee.overload);
+        let mut unit = match super::compile_function(&function, Default::default(), access, &mut Vec::new()) {
+            // It no longer compiles, so it draws nothing.
+            Err(Error::Sql(_)) => continue,
+            compiled => compiled?.unit,
+        };
+        unit.callees.retain(|callee| !callees.contains(callee));
+        callees.append(&mut unit.callees);
+        sequences.append(&mut unit.sequences);
+    }
+    Ok(sequences)
+}
+
 /// The sequence that an identity column draws from. The column may own others too.
 pub fn identity_sequence(table: &Table, at: usize, access: &mut dyn Access) -> Result<Option<Sequence>> {
     if table.columns[at].identity.is_none() {

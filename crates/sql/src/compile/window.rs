@@ -10,7 +10,7 @@ use super::select::sort_key;
 use super::{Compiler, Typed, types_of};
 use crate::catalog::signature;
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, too_complex, unsupported};
-use crate::plan::{Expr, Slot, WindowCall, WindowFunction, WindowPass, Windows};
+use crate::plan::{Expr, Slot, SortKey, WindowCall, WindowFunction, WindowPass, Windows};
 use crate::syntax::tree::{Call, Expr as Written, Frame, FrameBound, FrameUnit, Order, Over, Window};
 
 /// Each is a sort of all the rows. Both kinds are searched from end to end.
@@ -57,6 +57,12 @@ impl WindowScope {
 
     pub fn is_used(&self) -> bool {
         !self.plan.passes.is_empty()
+    }
+
+    /// Whether every window is partitioned by this slot.
+    pub fn is_partitioned_by(&self, slot: Slot) -> bool {
+        let is_it = |key: &SortKey| self.plan.inputs[key.index].as_slot() == Some(slot);
+        self.plan.passes.iter().all(|pass| pass.sort[..pass.partition_keys].iter().any(is_it))
     }
 
     /// The calls' arguments and filters, and the keys of their windows.

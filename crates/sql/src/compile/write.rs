@@ -136,11 +136,8 @@ impl Compiler<'_> {
             absent: vec![],
             conflict: Conflict::Fail,
             arbiters: Arbiters::default(),
-            volatile_calls: 0,
-            function_calls: 0,
         };
         let width = self.insert_rows(&table, &written.rows, &targets, &mut insert)?;
-        (insert.volatile_calls, insert.function_calls) = (self.volatile_calls, self.uses.calls);
         if width > columns.len() {
             return Err(syntax_error("INSERT has more expressions than target columns").into());
         }

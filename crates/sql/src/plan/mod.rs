@@ -146,6 +146,7 @@ pub struct Unit {
     pub tables: TableUses,
     pub writes: bool,
     pub has_volatile_call: bool,
+    pub reads_clock: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     /// Whether it cancels statements or ends connections.

@@ -59,9 +59,6 @@ pub struct Insert {
     pub absent: Vec<usize>,
     pub conflict: Conflict,
     pub arbiters: Arbiters,
-    /// How many calls in `query`, `rows` and the statement's `WITH` are volatile, and how many are of users' functions.
-    pub volatile_calls: usize,
-    pub function_calls: usize,
 }
 
 /// The constraints that `ON CONFLICT` applies to. Breaking any other is an error.

@@ -22,11 +22,24 @@ const FORBIDDEN: [fn(char) -> bool; 9] = [
 pub fn prepared(password: &str) -> String {
     let spaced = password.chars().map(|letter| if tables::non_ascii_space_character(letter) { ' ' } else { letter });
     let mapped: String = spaced.filter(|&letter| !tables::commonly_mapped_to_nothing(letter)).collect();
-    let goes_left = tables::bidi_r_or_al;
     let has_one_direction = !mapped.contains(goes_left)
-        || mapped.starts_with(goes_left) && mapped.ends_with(goes_left) && !mapped.contains(tables::bidi_l);
+        || mapped.starts_with(goes_left) && mapped.ends_with(goes_left) && !mapped.contains(goes_right);
     let is_allowed = !mapped.is_empty() && has_one_direction && !FORBIDDEN.iter().any(|&it| mapped.contains(it));
     if is_allowed { mapped.nfkc().collect() } else { password.to_owned() }
+}
+
+/// libpq has the directions of Unicode 3.2, and the library today's. These are the letters that have changed.
+fn goes_left(letter: char) -> bool {
+    letter == '\u{6dd}' || letter != '\u{70f}' && tables::bidi_r_or_al(letter)
+}
+
+fn goes_right(letter: char) -> bool {
+    match u32::from(letter) {
+        0x17b4 | 0x17b5 | 0x1885 | 0x1886 | 0x1d6c1 | 0x1d6db | 0x1d6fb | 0x1d715 | 0x1d735 | 0x1d74f | 0x1d76f
+        | 0x1d789 | 0x1d7a9 | 0x1d7c3 => true,
+        0xcbf | 0xcc6 | 0x1734 | 0x2132 | 0x2800..=0x28ff | 0x302e | 0x302f => false,
+        _ => tables::bidi_l(letter),
+    }
 }
 
 #[cfg(test)]

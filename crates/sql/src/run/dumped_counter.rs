@@ -1,10 +1,11 @@
 //! What `pg_dump` is shown of a sequence. The other sites' counters are not known here, so their rows stand in for them.
 
+use tidemark_base::{OwnerId, SiteId};
 use tidemark_value::{Type, Value};
 
 use super::Machine;
-use crate::catalog::{Block, Catalog, Counter, Privilege, Sequence, Table, literal, quoted, written_name};
-use crate::compile::sequences_in_default;
+use crate::catalog::{Block, Catalog, Counter, Privilege, Sequence, Table, literal, quoted, split_name, written_name};
+use crate::compile::sequences_behind_default;
 use crate::ddl::{id_as_number, is_string};
 use crate::error::Result;
 use crate::role::Requirement;
@@ -18,8 +19,10 @@ impl Machine<'_> {
         for table in &tables {
             for (at, column) in table.visible_columns() {
                 let is_owner = sequence.owned_by.as_ref().is_some_and(|it| it.0 == table.name && it.1 == at);
-                let keeps_ids = column.of.is_integer() || column.of == Type::Numeric || is_string(column.of);
-                if keeps_ids && (is_owner || sequences_in_default(table, column, self.access)?.contains(&sequence.name))
+                let keeps_ids =
+                    column.of.is_integer() || matches!(column.of, Type::Numeric | Type::Bpchar) || is_string(column.of);
+                if keeps_ids
+                    && (is_owner || sequences_behind_default(table, column, self.access)?.contains(&sequence.name))
                 {
                     columns.push((table, at));
                 }
@@ -27,26 +30,44 @@ impl Machine<'_> {
         }
         let (mut among, own_blocks) =
             (vec![Block { first: sequence.min, last: sequence.max }], sequence.blocks_of(here));
-        // Then programs draw the ids themselves, for any key. A key may have other numbers too, so only likely ones count.
+        // Then programs draw the ids themselves, for any key in its schema. A key may have other numbers too, so only likely ones count.
         if columns.is_empty() {
-            columns.extend(tables.iter().flat_map(|table| table.key.iter().map(move |&at| (table, at))));
+            let beside = tables.iter().filter(|table| split_name(&table.name).0 == split_name(&sequence.name).0);
+            columns.extend(beside.flat_map(|table| table.key.iter().map(move |&at| (table, at))));
             columns.retain(|&(table, at)| table.columns[at].of.is_integer() && table.columns[at].identity.is_none());
             let sites = self.access.placement().sites();
             among = sites.filter_map(|site| sequence.undrawn(site, None).first().copied()).collect();
         }
         let mut reached = Vec::from_iter(sequence.floor.is_called.then_some(sequence.floor));
+        // A row that only this site writes got its default here, unless it has come from a site that has retired.
+        let placement = self.access.placement();
+        let (own_rows, others_rows): (Vec<_>, Vec<_>) =
+            placement.owners().partition(|&it| placement.writers(it) == [here]);
+        let retired = (0..placement.spec().ids.next_site().0).map(SiteId).filter(|&site| placement.is_retired(site));
+        let inherited = Vec::from_iter(retired.flat_map(|site| sequence.blocks_of(site)));
         for (table, at) in columns {
             let id = id_as_number(&table.columns[at]);
-            let condition = format!("({}) AND NOT ({})", within(&id, &among), within(&id, &own_blocks));
             let furthest = format!("{}({id})::int8", if sequence.increment > 0 { "max" } else { "min" });
-            let value = self.over_dumped_rows(table, &furthest, &condition)?.as_int();
-            reached.extend(value.map(|value| Counter { value, is_called: true }));
+            for (owners, blocks) in [(&others_rows, &among), (&own_rows, &inherited)] {
+                let [drawn, likely, own] = [blocks, &among, &own_blocks].map(|blocks| within(&id, blocks));
+                let condition = format!("({drawn}) AND ({likely}) AND NOT ({own})");
+                let value = self.over_dumped_rows(table, owners, &furthest, &condition)?.as_int();
+                reached.extend(value.map(|value| Counter { value, is_called: true }));
+            }
         }
         Ok(reached.into_iter().fold(own, |last, next| if sequence.is_behind(last, next) { next } else { last }))
     }
 
-    fn over_dumped_rows(&mut self, table: &Table, aggregate: &str, condition: &str) -> Result<Value> {
+    fn over_dumped_rows(
+        &mut self,
+        table: &Table,
+        wanted: &[OwnerId],
+        aggregate: &str,
+        condition: &str,
+    ) -> Result<Value> {
         let mut owners = self.access.owners(table.id);
+        let possible = table.owners(self.access.placement());
+        owners.retain(|owner| wanted.contains(owner) && possible.contains(owner));
         owners.retain(|&owner| table.home.is_some() || scope::covers(self.scope, table, owner, self.access));
         let owners = Vec::from_iter(owners.iter().map(|&owner| literal(self.access.placement().owner_name(owner))));
         let reading = Requirement::new(Privilege::Select, "table", &table.name, &table.grants);

@@ -16,6 +16,7 @@
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
 mod activity;
+mod agreement;
 mod combination;
 mod constraints;
 mod cursor;

@@ -1,20 +1,24 @@
 //! `tidemark each` cuts a write into one part for each site. The parts share no snapshot and commit apart, so this accepts only
 //! the writes whose parts cannot bear on each other. It goes by the plan alone, so every site comes to the same verdict.
 
-use crate::error::{Checked, unsupported};
-use crate::plan::{Conflict, Expr, Insert, Operation, Plan, Select, Source, Write, WriteKind};
+use tidemark_base::Access;
 
-pub fn require_independent(write: &Write, plan: &Plan) -> Checked<()> {
-    let refuse = |what: &str, hint| Err(unsupported(format!("{what} under `tidemark each`"), hint));
+use super::agreement::{Agreement, Subject};
+use crate::catalog::{Catalog, ReferentialAction, Table};
+use crate::error::{Result, unsupported};
+use crate::plan::{Conflict, Expr, Insert, Plan, Source, Write, WriteKind};
+
+pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) -> Result {
+    let refuse = |what: &str, hint| Err(unsupported(format!("{what} under `tidemark each`"), hint).into());
     if sole_owner(write).is_some() {
         Ok(())
     } else if plan.routines.iter().any(|(routine, _)| routine.unit.writes) {
         refuse("a function that writes", "Run the statement at each site yourself, for the owners that it writes.")
     } else if !keeps_owners(write) {
         refuse("setting the owner column", "Use a plain UPDATE, at a site that writes both owners' rows.")
-    } else if !reads_no_other_part(write, plan) {
+    } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
         let hint = "Join it on the owner column, and not in a function; or first copy what you need to another table.";
-        refuse("reading other owners' rows of the table that is written", hint)
+        refuse("reading other owners' rows of a table that is written", hint)
     } else if matches!(&write.kind, WriteKind::Insert(insert) if !agrees_on_owners(write, insert, plan)) {
         let hint = "Give the owner column the owner of the row that is read, or call volatile functions only for other columns.";
         refuse("an INSERT whose rows or owners each site may work out differently", hint)
@@ -43,62 +47,73 @@ fn keeps_owners(write: &Write) -> bool {
         || matches!(write.kind, WriteKind::Insert(Insert { conflict: Conflict::Update(excluded, _), .. }) if is_of(excluded))
 }
 
-fn reads_no_other_part(write: &Write, plan: &Plan) -> bool {
-    let mut reads = write.reaches.iter().filter(|reach| reach.table.id == write.table.id && !reach.is_written);
-    reads.all(|reach| reach.by_values.keeps_to_written())
-        && !plan.routines.iter().any(|(routine, _)| routine.unit.tables.reads(write.table.id))
+/// Foreign keys' actions write tables too, and a key that crosses owners writes other parts' rows.
+fn reads_no_other_part(write: &Write, plan: &Plan, catalog: &mut Catalog) -> Result<bool> {
+    let is_apart = |table: &Table, crosses: bool| {
+        let mut reads = write.reaches.iter().filter(|reach| reach.table.id == table.id && !reach.is_written);
+        reads.all(|reach| !crosses && reach.by_values.keeps_to_written())
+            && !plan.routines.iter().any(|(routine, _)| routine.unit.tables.reads(table.id))
+    };
+    // Each table comes with the columns that are set, unless its rows are deleted.
+    let assigned = write.kind.change().into_iter().flat_map(|it| &it.assignments).map(|it| it.0);
+    let mut written =
+        vec![(write.table.name.clone(), (!write.kind.deletes()).then(|| Vec::from_iter(assigned)), false)];
+    let mut next = 0;
+    while let Some((name, set, crosses)) = written.get(next).cloned() {
+        next += 1;
+        let table = catalog.named_table(&name)?;
+        if !is_apart(&table, crosses) {
+            return Ok(false);
+        }
+        for child in &table.referenced_by {
+            for key in catalog.named_table(child)?.foreign_keys.iter().filter(|key| key.parent == name) {
+                let action = match &set {
+                    None => key.rules.on_delete,
+                    Some(set) if set.iter().any(|it| key.parent_columns.contains(it)) => key.rules.on_update,
+                    Some(_) => continue,
+                };
+                let sets = set.is_some() || action != ReferentialAction::Cascade;
+                let effect = (child.clone(), sets.then(|| key.columns.clone()), crosses || !key.crossings.is_empty());
+                if !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict)
+                    && !written.contains(&effect)
+                {
+                    written.push(effect);
+                }
+            }
+        }
+    }
+    Ok(true)
 }
 
 /// Each site works out the new rows, and keeps those of its share. So every row must get the same owner everywhere, unless
 /// only one site can come upon it. `VALUES` may ask for a row at each site.
 fn agrees_on_owners(write: &Write, insert: &Insert, plan: &Plan) -> bool {
-    let are_functions_steady = !plan.routines.iter().any(|(routine, _)| routine.unit.has_volatile_call);
-    let is_source_steady = are_functions_steady && insert.volatile_calls == 0;
-    let is_steady = |owner: &Expr| !owner.is_volatile() && (is_source_steady || owner.reads_no_table());
-    if !owners(write, insert).all(is_steady) {
-        return false;
-    }
-    let Some((query, _)) = &insert.query else { return true };
+    let Some((query, first)) = &insert.query else {
+        return given_owners(write, insert).all(|owner| Agreement::on(Subject::Values, plan).holds_but_for_site(owner));
+    };
     let mut reads = write.reaches.iter().filter(|reach| !reach.is_written).peekable();
     let reads_only_its_share = reads.peek().is_some()
         && reads.all(|reach| reach.by_values.keeps_to_written())
         && matches!(query.source, Source::Table(_) | Source::Join(_));
-    owners(write, insert).all(|owner| calls_in(owner) == 0 || is_source_steady && !has_local_site(owner))
-        && (is_source_steady || reads_only_its_share || calls_choose_no_rows(query, insert))
+    given_owners(write, insert).all(|owner| Agreement::on(Subject::Values, plan).holds(Some(owner), query, *first))
+        && (reads_only_its_share || Agreement::on(Subject::Rows, plan).holds(None, query, *first))
 }
 
-fn calls_choose_no_rows(query: &Select, insert: &Insert) -> bool {
-    let keeps_all = query.limit.is_none() && query.offset.is_none() && !query.distinct;
-    keeps_all && query.outputs.iter().map(calls_in).sum::<usize>() == insert.volatile_calls + insert.function_calls
-}
-
-/// Counted as for [`Insert::volatile_calls`] and [`Insert::function_calls`] together, but not in subqueries.
-fn calls_in(expr: &Expr) -> usize {
-    let own = match expr {
-        Expr::Call { volatile, .. } => 1 + usize::from(*volatile),
-        Expr::Builtin(builtin) => usize::from(builtin.function.volatility == tidemark_value::Volatility::Volatile),
-        Expr::Intrinsic(intrinsic) => usize::from(intrinsic.operation.is_volatile()),
-        _ => 0,
-    };
-    own + expr.children().iter().map(calls_in).sum::<usize>()
-}
-
-fn has_local_site(expr: &Expr) -> bool {
-    matches!(expr, Expr::Intrinsic(it) if it.operation == Operation::LocalSite)
-        || expr.children().iter().any(has_local_site)
-}
-
-/// What gives the owner of each of its rows: a value, an output of its query, or the default.
-fn owners<'plan>(write: &Write, insert: &'plan Insert) -> impl Iterator<Item = &'plan Expr> {
+/// What gives the owner of each of its rows: a value, or the default.
+fn given_owners<'plan>(write: &Write, insert: &'plan Insert) -> impl Iterator<Item = &'plan Expr> {
     let column = write.table.key[0];
     let place = insert.columns.iter().position(|&it| it == column);
     let given = insert.rows.iter().filter_map(move |row| row.get(place?));
-    let default = insert.defaults.iter().filter(move |it| it.0 == column).map(|it| &it.1);
+    given.chain(insert.defaults.iter().filter(move |it| it.0 == column).map(|it| &it.1))
+}
+
+/// The same, with the outputs of its query in place of their slots.
+fn owners<'plan>(write: &Write, insert: &'plan Insert) -> impl Iterator<Item = &'plan Expr> {
     let output = |owner: &Expr| {
         let (query, first) = insert.query.as_ref()?;
         query.outputs.get(uncast(owner).as_slot()?.checked_sub(*first)?)
     };
-    given.map(move |owner| output(owner).unwrap_or(owner)).chain(default)
+    given_owners(write, insert).map(move |owner| output(owner).unwrap_or(owner))
 }
 
 fn uncast(expr: &Expr) -> &Expr {

@@ -53,7 +53,7 @@ impl Machine<'_> {
     }
 
     /// Takes the scope and the share from the session's settings.
-    pub fn enter_scope(&mut self) -> Checked<()> {
+    pub fn enter_scope(&mut self) -> Result {
         let settings = self.context.session.settings.as_deref();
         self.scope = scope::of_session(settings);
         let Some(names) = changed(settings, WRITE_OWNERS) else { return Ok(()) };
@@ -63,7 +63,7 @@ impl Machine<'_> {
         }
         let Action::Data(Data::Write(write)) = &self.plan.action else {
             let hint = "Give one INSERT, UPDATE or DELETE, with no other write in its WITH.";
-            return Err(unsupported(format!("this statement under `tidemark each` or {WRITE_OWNERS}"), hint));
+            return Err(unsupported(format!("this statement under `tidemark each` or {WRITE_OWNERS}"), hint).into());
         };
         let owner = |name: &str| {
             let unknown = || SqlError::invalid_parameter(format!("\"{name}\" in {WRITE_OWNERS} is no site or group"));
@@ -71,7 +71,7 @@ impl Machine<'_> {
         };
         let owners: Vec<_> = names.split(',').map(owner).collect::<Checked<_>>()?;
         if self.access.placement().owners().any(|owner| !owners.contains(&owner)) {
-            super::parts::require_independent(write, self.plan)?;
+            super::parts::require_independent(write, self.plan, self.access)?;
         }
         self.share = Some(Box::new(Share { row: write.row, owners }));
         Ok(())

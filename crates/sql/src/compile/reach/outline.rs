@@ -49,6 +49,8 @@ pub struct Outline {
     pub mentions: Vec<Rc<Term>>,
     /// Whether one row of `from` can bear on the outputs for another, as under `LIMIT` or in a window.
     pub picks_rows: bool,
+    /// An output that is an owner column, if rows that differ in it still have no bearing on each other.
+    pub partition: Option<usize>,
     /// Whether it gives a row even if `from` has none.
     pub is_total: bool,
     pub is_volatile: bool,
@@ -258,7 +260,11 @@ impl Outlines {
         };
         let subqueries = (parts.marks[0]..).zip(self.open.split_off(parts.marks[0]));
         let computed = parts.keys.iter().filter(|(key, slot)| key.as_slot() != Some(*slot));
+        let parts_rows = |output: &Expr| {
+            self.is_owner_column(output) && output.as_slot().is_some_and(|slot| scope.windows.is_partitioned_by(slot))
+        };
         self.add(Outline {
+            partition: parts.results.iter().position(parts_rows).filter(|_| !picks_rows(written)),
             from,
             outputs: parts.results.iter().cloned().map(Rc::new).collect(),
             keys: computed.map(|(key, slot)| (*slot, Rc::new(key.clone()))).collect(),

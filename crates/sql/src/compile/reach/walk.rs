@@ -87,9 +87,14 @@ impl<'all> Walk<'all, '_, '_> {
             return Ok(());
         }
         let written = |is_done| Frame::Terms(outline.written.iter().map(|&it| Term::written(it, is_done)).collect());
-        let veil = outline.picks_rows.then(|| Frame::Veil(Veil { slots: row.clone(), is_outer_join: false }));
+        let veiled = match outline.partition.map(|at| row.start + at).filter(|slot| row.contains(slot)) {
+            Some(owner) => [Some(row.start..owner), Some(owner + 1..row.end)],
+            None => [Some(row.clone()), None],
+        };
+        let veiled = veiled.into_iter().flatten().filter(|_| outline.picks_rows);
+        let veils = veiled.map(|slots| Frame::Veil(Veil { slots, is_outer_join: false }));
         let own = [Frame::Query(outline, row), Frame::Mentions(&outline.mentions), written(false)];
-        self.within(veil.into_iter().chain(own), |walk| {
+        self.within(veils.chain(own), |walk| {
             let mut in_terms = BTreeSet::new();
             walk.group(&outline.from, &mut in_terms)?;
             for &(subquery, place) in outline.subqueries.iter().filter(|(it, _)| !in_terms.contains(it)) {

@@ -26,14 +26,22 @@ pub enum Kind {
     Setting,
     /// It runs before the rows are sent. So do keys and indexes, which are far quicker to keep up than to add.
     Schema,
+    /// The same, for one that makes this table.
+    Table(String),
     /// It runs after them: a foreign key to `parent`, a constraint that is NOT VALID, or a comment, which may be on either.
-    Late { child: Option<String>, parent: Option<String> },
+    Late { child: Option<Key>, parent: Option<Key> },
     /// A call of `setval`.
     Counter { sequence: String, value: i64, is_called: bool },
     /// A COPY, whose rows begin at this byte and line.
     Rows { table: String, columns: Vec<String>, start: u64, first_line: u64, count: u64 },
     /// `OWNER TO`. Objects have no owners here, and that role need not exist.
     Ownership,
+}
+
+/// One side of a foreign key. A parent may leave out its columns.
+pub struct Key {
+    pub table: String,
+    pub columns: Vec<String>,
 }
 
 /// The tables whose rows name their owners.
@@ -153,7 +161,10 @@ fn parse(text: &str, line: u64) -> anyhow::Result<Option<Vec<Statement>>> {
         Err(pg_query::Error::Parse(why)) if why.starts_with("unterminated") || why.ends_with("at end of input") => {
             return Ok(None);
         }
-        Err(pg_query::Error::Parse(why)) => bail!("{why:.200}"),
+        Err(pg_query::Error::Parse(why)) => match tidemark_sql::split(text) {
+            Err(error) if let Some(hint) = error.hint.clone() => bail!("{why:.200}. {hint}"),
+            _ => bail!("{why:.200}"),
+        },
         parsed => parsed?.protobuf.stmts,
     };
     // The parser gives no length to a statement that lacks its semicolon.
@@ -170,6 +181,7 @@ fn parse(text: &str, line: u64) -> anyhow::Result<Option<Vec<Statement>>> {
 fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
     Ok(match tree {
         NodeEnum::VariableSetStmt(_) => Kind::Setting,
+        NodeEnum::CreateStmt(create) if !create.if_not_exists => Kind::Table(name_of(create.relation.as_ref())?),
         NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
         NodeEnum::CommentStmt(_) => Kind::Late { child: None, parent: None },
         NodeEnum::SelectStmt(select) => kind_of_call(select).context("pg_dump writes no such query")?,
@@ -194,8 +206,8 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
             match (command.subtype(), command.def.as_deref().and_then(inner)) {
                 (AlterTableType::AtChangeOwner, _) => Kind::Ownership,
                 (_, Some(NodeEnum::Constraint(key))) if key.contype() == ConstrType::ConstrForeign => Kind::Late {
-                    child: Some(name_of(alter.relation.as_ref())?),
-                    parent: Some(name_of(key.pktable.as_ref())?),
+                    child: Some(key_of(alter.relation.as_ref(), &key.fk_attrs)?),
+                    parent: Some(key_of(key.pktable.as_ref(), &key.pk_attrs)?),
                 },
                 (_, Some(NodeEnum::Constraint(it))) if it.skip_validation => Kind::Late { child: None, parent: None },
                 _ => Kind::Schema,
@@ -225,6 +237,10 @@ fn kind_of_call(select: &pg::SelectStmt) -> Option<Kind> {
         }),
         _ => None,
     }
+}
+
+fn key_of(table: Option<&pg::RangeVar>, columns: &[Node]) -> anyhow::Result<Key> {
+    Ok(Key { table: name_of(table)?, columns: columns.iter().filter_map(word).map(Into::into).collect() })
 }
 
 fn name_of(table: Option<&pg::RangeVar>) -> anyhow::Result<String> {

@@ -5,6 +5,7 @@
 //! request id and a note in the progress file, so an import that is run again repeats none.
 
 mod dump;
+mod references;
 mod rehearsal;
 
 use std::fs::File;
@@ -15,16 +16,17 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, ensure};
 use tidemark_harness::{Endpoints, Topology, Writer};
-use tidemark_sql::setting::{SCOPE, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS};
+use tidemark_sql::setting::{RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS};
 use tidemark_sql::{literal, qualified_name};
 use tokio::runtime::Runtime;
 
-use self::dump::{Kind, Spread, Statement};
+use self::dump::{Key, Kind, Spread, Statement};
 use super::load::destination::Destination;
 use super::load::ids::{self, IdColumn};
 use super::load::{self, ALREADY_COMMITTED, CannotResume, Job, Origin, Progress, digest_of};
 use crate::local::FolderArgument;
 use crate::output::say;
+use crate::sql::Connection;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,6 +57,12 @@ struct Step {
     text: String,
 }
 
+impl Step {
+    fn of(statement: &Statement) -> Self {
+        Self { origin: format!("line {}", statement.line), text: statement.text.clone() }
+    }
+}
+
 struct Import {
     arguments: Arguments,
     endpoints: Endpoints,
@@ -63,7 +71,6 @@ struct Import {
     statements: Vec<Statement>,
     settings: Vec<Step>,
     before_rows: Vec<Step>,
-    counters: Vec<Step>,
     after_rows: Vec<Step>,
     runtime: Runtime,
 }
@@ -111,13 +118,13 @@ impl Import {
         let spread = Spread { columns, owners: topology.owners().cloned().collect() };
         ensure!(spread.columns.len() == arguments.owner_column.len(), "--owner-column names a table twice");
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let statements = dump::read(BufReader::with_capacity(1 << 20, file), &spread)
+        let statements = dump::read(BufReader::with_capacity(1 << 20, &file), &spread)
             .and_then(|statements| require_parents(&statements).map(|()| statements))
             .with_context(|| path.display().to_string())?;
 
         let steps = |is_wanted: fn(&Kind) -> bool| {
             let wanted = statements.iter().filter(move |statement| is_wanted(&statement.kind));
-            wanted.map(|it| Step { origin: format!("line {}", it.line), text: it.text.clone() })
+            wanted.map(Step::of)
         };
         // PostgreSQL has kept the foreign keys, and a dump is of one moment.
         let ours = [(SCOPE, "all"), (TEXT_KEYS_NAME_OWNERS, "off"), (TRUST_EXISTING_ROWS, "on")];
@@ -127,28 +134,44 @@ impl Import {
             text: format!("ALTER TABLE {table} SET (tidemark.owner_column = {})", literal(column)),
         });
         let settings = steps(|kind| matches!(kind, Kind::Setting)).chain(ours).collect();
-        let before_rows = steps(|kind| matches!(kind, Kind::Schema)).chain(owners).collect();
-        let counters = steps(|kind| matches!(kind, Kind::Counter { .. })).collect();
-        let after_rows = steps(|kind| matches!(kind, Kind::Late { .. })).collect();
+        let before_rows = steps(|kind| matches!(kind, Kind::Schema | Kind::Table(_))).chain(owners).collect();
+        let (dump, mut after_rows) =
+            (references::Dump { file: &file, statements: &statements, spread: &spread }, Vec::new());
+        for statement in &statements {
+            let Kind::Late { child, parent } = &statement.kind else { continue };
+            let mut step = Step::of(statement);
+            // Rows that are taken on trust may refer to any owner's. A restore's refer only to those that it lists.
+            if let (Some(child), Some(parent)) = (child, parent)
+                && dump.keeps_to_owners(child, parent)?
+            {
+                let set = |value| Step { origin: step.origin.clone(), text: format!("SET {RESTORING} = {value}") };
+                let (on, off) = (set("on"), set("off"));
+                after_rows.extend([on, std::mem::replace(&mut step, off)]);
+            }
+            after_rows.push(step);
+        }
         let runtime = Runtime::new()?;
-        Ok(Self {
-            arguments,
-            endpoints,
-            topology,
-            home,
-            statements,
-            settings,
-            before_rows,
-            counters,
-            after_rows,
-            runtime,
-        })
+        Ok(Self { arguments, endpoints, topology, home, statements, settings, before_rows, after_rows, runtime })
     }
 
     fn rehearse(&self) -> anyhow::Result<()> {
         let site = self.endpoints.sites.get(&self.home).context("the folder has no address for the home")?;
-        let steps = self.settings.iter().chain(&self.before_rows).chain(&self.counters).chain(&self.after_rows);
-        self.runtime.block_on(rehearsal::rehearse(&site.dsn, steps))
+        self.runtime.block_on(async {
+            let (site, mut counters) = (Connection::open(&site.dsn).await?, Vec::new());
+            for statement in &self.statements {
+                // No rollback undoes a `setval` of a sequence that is there already.
+                if let Kind::Counter { sequence, .. } = &statement.kind
+                    && site
+                        .attempt(&format!("SELECT 1 WHERE to_regclass({}) IS NOT NULL", literal(sequence)))
+                        .await?
+                        .is_empty()
+                {
+                    counters.push(Step::of(statement));
+                }
+            }
+            let steps = self.settings.iter().chain(&self.before_rows).chain(&counters).chain(&self.after_rows);
+            rehearsal::rehearse(&site, steps).await
+        })
     }
 
     fn carry_out(&self, progress: &Arc<Progress>) -> anyhow::Result<()> {
@@ -223,7 +246,7 @@ impl Import {
 fn require_parents(statements: &[Statement]) -> anyhow::Result<()> {
     let count = |name: &str| statements.iter().filter_map(rows_in).find(|(table, _)| *table == name).map(|it| it.1);
     for Statement { line, kind, .. } in statements {
-        if let Kind::Late { child: Some(child), parent: Some(parent) } = kind {
+        if let Kind::Late { child: Some(Key { table: child, .. }), parent: Some(Key { table: parent, .. }) } = kind {
             ensure!(
                 count(child).unwrap_or(0) == 0 || count(parent).is_some(),
                 "line {line}: {child} refers to {parent}, whose rows the file lacks; dump both, or take this key out"

@@ -10,8 +10,7 @@ use crate::sql::{Connection, is_refusal};
 const MISSING: [&str; 3] = ["42P01", "42704", "42883"];
 
 /// Lists the steps that are refused, and then fails.
-pub async fn rehearse(dsn: &str, steps: impl Iterator<Item = &Step>) -> anyhow::Result<()> {
-    let site = Connection::open(dsn).await?;
+pub async fn rehearse(site: &Connection, steps: impl Iterator<Item = &Step>) -> anyhow::Result<()> {
     site.attempt("BEGIN").await?;
     let mut refused = 0;
     for Step { origin, text } in steps {

@@ -1,5 +1,7 @@
 //! Which field of a file goes to which column, and which names the row's owner. The header decides, if there is one.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, bail, ensure};
 use tidemark_sql::quoted;
 
@@ -66,6 +68,10 @@ impl Target {
         2 * self.names_in(line) >= line.filled() && !self.has_values(line)
     }
 
+    fn may_be_header(&self, line: &Line) -> bool {
+        self.is_header(line) || self.names_in(line) > 0 && !self.has_values(line)
+    }
+
     /// Whether it has an owner or a number where a header would have a name.
     fn has_values(&self, line: &Line) -> bool {
         let is_value = |cell: &[u8]| self.is_owner(cell) || is_number(cell);
@@ -108,7 +114,7 @@ impl Target {
                 bail!("line {} names a delimiter, and is no row. Remove it, or give --no-header", first.number)
             }
             _ if options.header => Ok(Some(first)),
-            _ if self.is_header(first) || self.names_in(first) > 0 && !self.has_values(first) => {
+            _ if self.may_be_header(first) => {
                 bail!("line {} may be a header or a row; give --header or --no-header", first.number)
             }
             _ => Ok(None),
@@ -118,8 +124,9 @@ impl Target {
     /// A line that may be the header, though it has too few of the columns' names to prove that the first is a title.
     fn header_below_title<'lines>(&self, lines: &'lines [Line], options: &Options) -> Option<&'lines Line> {
         let (_, rest) = lines.split_first().filter(|(first, _)| first.filled() == 1 && self.names_in(first) == 0)?;
-        let is_wide = |line: &Line| options.header && line.filled() > 1;
-        rest.iter().find(|line| is_wide(line) || self.columns.len() == 1 && self.names_in(line) == 1)
+        let below_titles =
+            rest.iter().find(|line| line.filled() > 1).filter(|line| options.header || self.may_be_header(line));
+        below_titles.or_else(|| rest.iter().find(|line| self.columns.len() == 1 && self.names_in(line) == 1))
     }
 
     fn columns_under(&self, header: &Line, skipped: &[String]) -> anyhow::Result<Vec<Option<Column>>> {
@@ -222,10 +229,40 @@ fn name_in(cell: &[u8]) -> String {
     String::from_utf8_lossy(unquoted(cell.trim_ascii())).replace("\"\"", "\"")
 }
 
-/// Whether `line` has the names of `header`, in any order and spelling. It may begin with a second file's byte order mark.
-pub fn repeats(header: &Line, line: &Line) -> bool {
-    let has_all = |one: &Line, other: &Line| {
-        other.cells().map(name_in).all(|name| one.cells().any(|cell| plain(&name_in(cell)).eq(plain(&name))))
-    };
-    has_all(header, line) && has_all(line, header)
+/// Knows the header of a second file among the rows, in any order and spelling.
+pub struct HeaderNames {
+    /// Those of the table's columns and of the first header.
+    names: BTreeSet<String>,
+    /// How many different ones make a line a header.
+    needed: usize,
+}
+
+impl HeaderNames {
+    pub fn of(header: Option<&Line>, target: &Target) -> Self {
+        let columns = target.columns.iter().chain(target.unlisted.iter().flatten());
+        let mut names: BTreeSet<_> = header.into_iter().flat_map(plain_names).collect();
+        let needed = if header.is_some() { names.len().clamp(1, 2) } else { 2 };
+        names.extend(columns.map(|column| plain(&column.name).collect::<String>()));
+        Self { names, needed }
+    }
+
+    /// A line that has other cells too must be half names, and have no owner and no number.
+    pub fn fill(&self, line: &Line, target: &Target) -> bool {
+        let (mut known, mut others, filled) = (BTreeSet::new(), 0, line.filled());
+        for (cell, name) in line.cells().filter(|cell| !is_blank(cell)).zip(plain_names(line)) {
+            if self.names.contains(&name) {
+                known.insert(name);
+            } else {
+                others += 1;
+                if 2 * others > filled || target.is_owner(cell) || is_number(cell) {
+                    return false;
+                }
+            }
+        }
+        known.len() >= self.needed
+    }
+}
+
+fn plain_names(line: &Line) -> impl Iterator<Item = String> {
+    line.cells().filter(|cell| !is_blank(cell)).map(|cell| plain(&name_in(cell)).collect())
 }

@@ -9,7 +9,7 @@ use anyhow::ensure;
 use super::batches::{Row, Rows};
 use super::binary::unescape;
 use super::dialect::{Decimal, Dialect, EmptyQuotes, Format, Lines, Options};
-use super::layout::{Layout, Owner, Target, is_number, listed, repeats};
+use super::layout::{HeaderNames, Layout, Owner, Target, is_number, listed};
 use super::records::{BYTE_ORDER_MARK, Line, is_blank, shown, unquoted};
 use crate::output::say;
 
@@ -21,6 +21,8 @@ pub struct Source {
     head: Vec<u8>,
     dialect: Dialect,
     pub layout: Layout,
+    /// None if its user has said that there is no header.
+    header_names: Option<HeaderNames>,
     options: Options,
     target: Target,
 }
@@ -44,7 +46,8 @@ impl Source {
         input.take(HEAD_BYTES).read_to_end(&mut head)?;
         let dialect = Dialect::of(path, &head, &options, &target)?;
         let layout = Layout::of(&head, &dialect, &options, &target)?;
-        Ok(Self { head, dialect, layout, options, target })
+        let header_names = (!options.no_header).then(|| HeaderNames::of(layout.header.as_ref(), &target));
+        Ok(Self { head, dialect, layout, header_names, options, target })
     }
 
     /// How much [`Self::open`] has read.
@@ -84,7 +87,12 @@ impl Source {
         while let Ok(Some(Row { line, owner, .. })) = rows.next() {
             let (owner, cell) = (owner.to_vec(), rows.line.cell(field));
             let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-            let value = match if rows.is_padded { cell.trim_ascii() } else { cell } {
+            let mut cell = Cow::from(if rows.is_padded { cell.trim_ascii() } else { cell });
+            if self.layout.columns[field].as_ref().is_some_and(|column| column.has_fractions) {
+                let Ok(number) = self.with_decimal_point(&cell, line) else { return };
+                cell = number.into_owned().into();
+            }
+            let value = match &*cell {
                 cell if self.dialect.format == Format::Text => text(&unescape(cell)),
                 [b'"', inside @ .., b'"'] => text(inside).replace("\"\"", "\""),
                 cell => text(cell),
@@ -122,7 +130,15 @@ impl Source {
             columns.len(),
             shown(line.text.trim_ascii_end())
         );
-        ensure!(!header.as_ref().is_some_and(|header| repeats(header, line)), "line {number} repeats the header");
+        ensure!(
+            !self.header_names.as_ref().is_some_and(|names| names.fill(line, &self.target)),
+            "line {number} {}",
+            if header.is_some() {
+                "repeats the header, or is another file's"
+            } else {
+                "may be a header; remove it, or give --no-header"
+            }
+        );
         ensure!(
             !line.text.starts_with(BYTE_ORDER_MARK),
             "line {number} begins with the byte order mark of a second file; remove it, or load each file by itself"
@@ -193,7 +209,7 @@ impl SourceRows<'_> {
         let Source { layout, dialect, .. } = self.source;
         // To COPY, an empty line is a row of one empty string.
         let keeps_blanks = dialect.format == Format::Text && layout.columns.len() == 1;
-        let mut end_marker = None;
+        let (mut end_marker, mut is_in_script) = (None, false);
         while self.lines.read(&mut self.line)? {
             let line = &self.line;
             if layout.header.as_ref().is_some_and(|it| line.number <= it.number) {
@@ -213,9 +229,11 @@ impl SourceRows<'_> {
                 }
                 continue;
             }
+            is_in_script |= end_marker.is_some() && is_script(line);
             match end_marker {
+                // What pg_dump writes there is SQL, or a command for psql.
                 Some(end) => ensure!(
-                    line.cells.len() < layout.columns.len(),
+                    line.cells.len() < layout.columns.len() && is_in_script,
                     "line {end}: \\. ends the data, but rows follow it"
                 ),
                 None if line.cells().eq([b"\\."]) => end_marker = Some(line.number),
@@ -271,6 +289,11 @@ impl Rows for SourceRows<'_> {
         };
         Ok(Some(Row { line: number, owner, data }))
     }
+}
+
+fn is_script(line: &Line) -> bool {
+    let text = line.text.trim_ascii();
+    text.starts_with(b"--") || text.starts_with(b"\\unrestrict ") || text.ends_with(b";") && line.cells.len() == 1
 }
 
 /// A cell that has quotes around it is right for COPY as it is. Any other gets them if it needs them, so an empty one stays NULL.
