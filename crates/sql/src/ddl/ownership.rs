@@ -260,7 +260,11 @@ pub fn require_drawn_ids(table: &Table, statement: &mut Statement, catalog: &mut
 /// In SQL. It is NULL for a string that no sequence gives.
 pub fn id_as_number(id: &TableColumn) -> String {
     let name = quoted(&id.name);
-    if is_string(id.of) { format!("CASE WHEN {name}::text ~ '^-?[0-9]+$' THEN {name}::numeric END") } else { name }
+    if is_string(id.of) || id.of == Type::Bpchar {
+        format!("CASE WHEN {name}::text ~ '^-?[0-9]+$' THEN {name}::text::numeric END")
+    } else {
+        name
+    }
 }
 
 fn may_repeat_ids(table: &Table, what: &str) -> SqlError {
