@@ -8,15 +8,15 @@ Seeds that had not been run before were run on `985ae5b7` and `a3a61551`, and fo
 | --- | --- | --- |
 | `--reshape` 950010733 | `a3a61551` | [Dropping one copy spoilt a row of another](bugs/dropped_copy_spoils_next_tables_row.md). `d723344f` has the same code. |
 | `--carry` 950009599 | `a3a61551` | [A write did not wait for a copy that was changing its kind](bugs/write_skips_copy_that_changes_kind.md). `d253b174` has the same code. |
+| `--carry` 940001590 | `985ae5b7` | [A block's third try loses if one of its tables changes lane](bugs/change_of_lanes_ends_last_lease.md). |
+| 950002140, 950010148 | `a3a61551` | The same. |
 
 ## Bugs that are not mended
 
-Neither loses a write or shows a wrong row.
+It loses no write and shows no wrong row.
 
 | seeds | commit | bug |
 | --- | --- | --- |
-| `--carry` 940001590 | `985ae5b7` | [A block's third try loses if one of its tables changes lane](bugs/change_of_lanes_ends_last_lease.md). |
-| 950002140, 950010148 | `a3a61551` | The same. |
 | `--mixed --unique` 940003862 | `985ae5b7` | [`55T03` in place of `55T02`](bugs/hung_node_denies_holding_gathered_copy.md), at a node whose store hangs. |
 
 ## Checks that seem to ask for more than is promised

@@ -296,6 +296,13 @@ impl Leases {
         self.leases.values().any(|lease| lease.is_last_try && lease.has_standing_fence && lease.stops_clock)
     }
 
+    /// Whether a last try is expected to write `fragment`. On new terms its COMMIT would have to wait, which ends a lease.
+    pub fn holds_terms_of(&self, fragment: Fragment) -> bool {
+        self.leases
+            .values()
+            .any(|lease| lease.is_last_try && lease.rows.iter().any(|key| Fragment::of(key) == fragment))
+    }
+
     /// Whether moving the late clock to `step` would cost a block its chance.
     pub fn holds_late_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick) -> bool {
         let at = Position::start_of(step, self.context.rank());

@@ -162,3 +162,22 @@ fn add_note_in_last_try(mut cluster: Simulation) -> Script {
     assert!(waited < LOCAL, "{waited:?}");
     cluster.finish().map(drop)
 }
+
+/// The choice comes while the lease lasts, so the COMMIT is the first write that could move the table.
+#[test]
+fn a_last_try_keeps_its_lease_although_its_table_is_chosen_for_the_late_lane() -> Script {
+    let mut cluster = start_on(with_late_tables(mix(), &["berths"]))?;
+    let (node, berths) = (members(TOP)[0], place(&cluster, "berths", TOP));
+    let Place::Fixed(fragment) = berths else { unreachable!("it always exists") };
+    let late = [(table(&cluster, "slots"), Some(counter_up_to(1))), (fragment.table, None)];
+    let queueing = Some(Queueing::Join(LockerId(1), vec![fragment.key(&[ROOMY])]));
+    let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+    let join = cluster.submit_with(node, vec![Op::Get(berths, ROOMY)], terms)?;
+    let leased_at = finished(&mut cluster, join)?.position.tick;
+    cluster.choose_lanes(TOP, late.into_iter().collect());
+    cluster.run_for(millis(5))?;
+    let commit = cluster.submit_queueing(node, vec![Op::put(berths, ROOMY)], Some(Queueing::Leave(LockerId(1))))?;
+    let waited = finished(&mut cluster, commit)?.position.tick.since(leased_at);
+    assert!(waited < LOCAL, "{waited:?}");
+    cluster.finish().map(drop)
+}

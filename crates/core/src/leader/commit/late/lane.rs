@@ -14,6 +14,7 @@ use super::needs::LateNeeds;
 use super::terms::Terms;
 use crate::context::Context;
 use crate::leader::commit::environment::{Decision, Environment};
+use crate::leader::commit::leases::Leases;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::{Blocker, Waiting};
 use crate::leader::time::lanes::phases::Phases;
@@ -51,6 +52,7 @@ impl LateLane {
         env: &mut Environment,
         it: &mut Transaction,
         ran: &Ran,
+        leases: &Leases,
         waiting: &mut Waiting,
     ) -> Result<LateNeeds, Decision> {
         let mut written: SmallVec<_> = ran.writes.fragments().collect();
@@ -77,7 +79,7 @@ impl LateLane {
             written.sort_unstable();
             written.dedup();
         }
-        self.terms.note_writes(env.now, &written, env.pending);
+        self.terms.note_writes(env.now, &written, leases, env.pending);
         let frontier = &env.pending.frontier;
         // A short run is cheaper to repeat than to take all its writes for changes of a summary that it did not know.
         if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {

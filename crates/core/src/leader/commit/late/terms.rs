@@ -6,6 +6,8 @@
 //!
 //! An index belongs in its table's lane, or every write of the table would span both. The choice lists a new one only after
 //! some seconds, so until the next choice it goes by the tables that it is written with.
+//!
+//! A fragment keeps its terms while a block's last try has a lease on any of its rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use tidemark_wire::promises::LateFragment;
 use tidemark_wire::stream::{Notice, may_be_late};
 
 use crate::context::Context;
+use crate::leader::commit::leases::Leases;
 use crate::leader::intents::{IntentClaim, Witnessed};
 use crate::leader::pending::Pending;
 use crate::rules::binds_through;
@@ -44,23 +47,24 @@ impl Terms {
     }
 
     /// A transaction is about to write these fragments. Moves those to the late lane that belong there.
-    pub fn note_writes(&mut self, now: Moment, written: &[Fragment], pending: &mut Pending) {
+    pub fn note_writes(&mut self, now: Moment, written: &[Fragment], leases: &Leases, pending: &mut Pending) {
         let choice = &pending.frontier.choice;
         let tables = || written.iter().map(|it| it.table).filter(|table| table.layout >= LayoutId::PRIVATE);
         let unlisted = || tables().filter(|table| !choice.late.contains_key(table));
         if unlisted().all(TableId::is_index) && tables().any(|table| choice.late.contains_key(&table)) {
             self.new_indexes.extend(unlisted().map(|index| (index, choice.made)));
         }
-        written.iter().for_each(|&fragment| self.note_write(now, fragment, pending));
+        written.iter().for_each(|&fragment| self.note_write(now, fragment, leases, pending));
     }
 
-    fn note_write(&mut self, now: Moment, fragment: Fragment, pending: &mut Pending) {
+    fn note_write(&mut self, now: Moment, fragment: Fragment, leases: &Leases, pending: &mut Pending) {
         let frontier = &pending.frontier;
         if frontier.own.late.contains_key(&fragment)
             || !may_be_late(fragment, self.context.site, self.context.placement())
             || self.has_suspended_peer(frontier, fragment)
             // The lanes may have joined while the witnesses were being asked.
             || !frontier.has_late_lane()
+            || leases.holds_terms_of(fragment)
         {
             return;
         }
@@ -76,17 +80,17 @@ impl Terms {
     }
 
     /// Changes the terms that no longer match the choice. Returns whether there were any.
-    pub fn review(&mut self, now: Moment, pending: &mut Pending) -> bool {
+    pub fn review(&mut self, now: Moment, leases: &Leases, pending: &mut Pending) -> bool {
         let is_repeating = now >= self.repeat_at;
         if is_repeating {
             self.repeat_at = now + self.context.tuning.timeouts.wait_max / 2;
         }
-        self.move_unasked(now, pending);
+        self.move_unasked(now, leases, pending);
         let frontier = &pending.frontier;
         self.new_indexes.retain(|&index, made| *made == frontier.choice.made && !frontier.is_dropped(index));
         let late_count = frontier.own.late.len();
         for fragment in Vec::from_iter(self.intended.keys().copied()) {
-            self.note_write(now, fragment, pending);
+            self.note_write(now, fragment, leases, pending);
         }
         let patience = self.context.tuning.timeouts.wait_max / 2;
         for (_, (mut claim, _)) in self.intended.extract_if(.., |_, (_, since)| now.since(*since) > patience) {
@@ -95,6 +99,7 @@ impl Terms {
         let mut has_changed = pending.frontier.own.late.len() > late_count;
         for (&fragment, late) in pending.frontier.own.late.clone().iter() {
             let notice = match self.chosen(&pending.frontier, fragment) {
+                _ if leases.holds_terms_of(fragment) => continue,
                 _ if late.missing.is_empty() && self.has_suspended_peer(&pending.frontier, fragment) => continue,
                 // Holders have been told that nothing is written before `from`, which a grant may have put ahead.
                 None if late.from.previous() > pending.frontier.own.marks.early => continue,
@@ -115,7 +120,7 @@ impl Terms {
         has_changed
     }
 
-    fn move_unasked(&mut self, now: Moment, pending: &mut Pending) {
+    fn move_unasked(&mut self, now: Moment, leases: &Leases, pending: &mut Pending) {
         let made = pending.frontier.has_late_lane().then_some(pending.frontier.choice.made);
         if std::mem::replace(&mut self.moved_for, made) == made || made.is_none() {
             return;
@@ -125,7 +130,9 @@ impl Terms {
             let fragment = Fragment { table, owner };
             let suits_readers = summary.is_some() || self.context.users_of_rows(fragment).next().is_none();
             if suits_readers && !pending.frontier.is_dropped(table) {
-                self.note_write(now, fragment, pending);
+                // The next review tries again.
+                self.moved_for.take_if(|_| leases.holds_terms_of(fragment));
+                self.note_write(now, fragment, leases, pending);
             }
         }
     }
@@ -201,7 +208,7 @@ mod tests {
         terms.tell(fragment, Notice::MoveToLate { fragment, late }, &mut pending);
         for (clock, is_late) in [(21, true), (99, true), (100, false)] {
             pending.record(Event::Advance(Tick(clock)));
-            terms.review(Moment(0), &mut pending);
+            terms.review(Moment(0), &Leases::new(context.clone()), &mut pending);
             assert_eq!(pending.frontier.own.late.contains_key(&fragment), is_late, "at tick {clock}");
         }
     }

@@ -93,7 +93,7 @@ impl Scheduler {
         if self.execution.long.has_site() {
             return;
         }
-        let has_new_terms = self.late.terms.review(env.now, env.pending);
+        let has_new_terms = self.late.terms.review(env.now, &self.leases, env.pending);
         let join = env.clocks.join_lanes(env.now, env.time, &env.pending.frontier, env.contacts);
         if has_new_terms || join.is_some() {
             self.transactions.waiting.wake_all();

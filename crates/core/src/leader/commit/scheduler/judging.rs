@@ -57,7 +57,7 @@ impl Scheduler {
                 Err(Decision::Again)
             }
             Lane::Early => self.early.judge(env, it, &ran, waiting),
-            Lane::Late => match self.late.needs(env, it, &ran, waiting) {
+            Lane::Late => match self.late.needs(env, it, &ran, &self.leases, waiting) {
                 Ok(needs) => {
                     self.early.fences.release(&mut it.claim, env.pending, waiting);
                     self.late.judge(env, it, (&ran, needs), waiting)
