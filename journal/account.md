@@ -62,6 +62,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | L20, J37 | no fix possible | by argument only: the count of calls depends on PostgreSQL's own plan |
 | J61 | fixed | many_deferred_keys_refuse_promised_rows.py; very wide keys, or a statement that also changes parents, can still reach the limit |
 | J65 | open | two_right_statements_are_refused.py, no fix tried; the MATERIALIZED case did not reproduce in three forms |
+| change_of_lanes_ends_last_lease (seed 38, --mixed --unique) | fixed | a_last_try_keeps_its_lease_although_its_table_is_chosen_for_the_late_lane, seen to fail without the fix |
 | restored_ids_are_put_in_doubt | fixed | tests/defects/takeover/restored_ids_are_put_in_doubt.py |
 | second_loss_puts_ids_in_doubt | fixed | tests/defects/takeover/second_loss_puts_ids_in_doubt.py |
 | heir_runs_schema_request_again | fixed | tests/defects/takeover/heir_runs_schema_request_again.py |
