@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, what failed, and the choice.
 
 [bugs/](bugs) has one file for each defect found since `a4fe59d`: how it showed, its cause, the fix, the test and the cost.
-[What is still unsettled](unsettled.md) has no test yet. [The account](account.md) says where each known fault stands.
+[What is still unsettled](unsettled.md) has no test yet. [The account](account.md) says where each known fault stands. [The fixes have a cost](cost-of-the-fixes.md).
 
 **The protocol**
 

@@ -94,7 +94,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         print(strike(folder, kinds=[kind]), flush=True)
         fault(folder, "kill", name := random.choice(NODES)), fault(folder, "wipe", name), start(name, NEXT)
     install(THIS, [name])
-    expect(max(marks()) == 11 and not any(map(counts, NODES)), "the new format was used too soon")
+    expect(comes_true(lambda: marks() == {11}) and not any(map(counts, NODES)), "the new format was used too soon")
 
     install(NEXT)
     fault(folder, "kill", "C")
