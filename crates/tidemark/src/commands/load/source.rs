@@ -231,9 +231,9 @@ impl SourceRows<'_> {
             }
             is_in_script |= end_marker.is_some() && is_script(line);
             match end_marker {
-                // What pg_dump writes there is SQL, or a command for psql.
+                // What pg_dump writes there is SQL, or a command for psql. A line with no delimiter is a footer.
                 Some(end) => ensure!(
-                    line.cells.len() < layout.columns.len() && is_in_script,
+                    line.cells.len() < layout.columns.len() && (is_in_script || line.cells.len() == 1),
                     "line {end}: \\. ends the data, but rows follow it"
                 ),
                 None if line.cells().eq([b"\\."]) => end_marker = Some(line.number),
