@@ -59,10 +59,32 @@ def main():
         cluster.do("A", "INSERT INTO cargo VALUES ('A', 1, 1, 'sealed')")
         cluster.run("down")
         cluster.archive("tls", "data")
+    with tempfile.TemporaryDirectory() as store:
+        save_continuously(Path(store))
     with tarfile.open(OUT, "w:xz", preset=9) as archive:
         # A file is next to its earlier self, so that what they share is stored once.
         for entry, contents in sorted(KEPT, key=lambda kept: kept[0].name.split("/")[1:]):
             archive.addfile(entry, io.BytesIO(contents))
+
+
+def save_continuously(store):
+    (store / "backup.key").write_text(os.urandom(32).hex())
+    (store / "saved").mkdir()
+    section = f'[backup]\nto = "file://{store}/saved"\nkey_file = "{store}/backup.key"\n'
+    (store / "cluster.toml").write_text((HERE / "cluster.toml").read_text() + section)
+    with running(store / "cluster.toml", "--schema", HERE / "schema.sql") as cluster:
+        fill(cluster)
+        retire_two_ports(cluster)
+        send_requests(cluster)
+        open_both_lanes(cluster)
+        record_everything(cluster)
+        position = cluster.do("A", "SELECT count(*) FROM keyless; SHOW tidemark.position")[-1][1:-1]
+        check = [PROGRAM, "restore", f"file://{store}/saved", "--key-file", store / "backup.key", "--check", "--until", position]
+        wait_until(lambda: subprocess.run(check, check=False).returncode == 0, pause=1)
+        cluster.run("down")
+        for part in "saved", "backup.key":
+            (store / part).rename(cluster.folder / part)
+        cluster.archive("continuous", "saved", "backup.key")
 
 
 def fill(cluster):

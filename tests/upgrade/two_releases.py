@@ -2,50 +2,19 @@
 
 import itertools
 import json
-import os
 import random
 import re
-import signal
-import subprocess
 import sys
 import time
 import zlib
 from pathlib import Path
 
-from common import BIN, cluster, connect, is_alive, sql, verdict
-from ledger import TOML, Load, endpoints, fault, prepare, strike, wait_for_voters
+from common import BIN, cluster, connect, sql, verdict
+from ledger import TOML, Load, fault, prepare, strike
+from programs import NODES, Programs
 
 THIS, NEXT = BIN, sys.argv[1]
-NODES = [f"{site}-{number}" for number in (1, 2, 3) for site in "ABC"]
 WAIT_MAX = 0.5
-wrong = []
-
-
-def expect(condition, problem):
-    if not condition:
-        wrong.append(problem)
-
-
-def run(program, *words):
-    done = subprocess.run([program, *words, "--dir", folder], capture_output=True, text=True, check=False)
-    return done.returncode, done.stdout + done.stderr
-
-
-def stop(name):
-    node = next(node for node in endpoints(folder)[name[0]]["nodes"] if node["name"] == name)
-    os.kill(node["pid"], signal.SIGTERM)
-    while is_alive(node):
-        time.sleep(0.02)
-
-
-def start(name, program):
-    run(program, "fault", "start", name)
-    expect(wait_for_voters(folder), f"{name} does not vote")
-
-
-def install(program, names=NODES):
-    for name in names:
-        stop(name), start(name, program)
 
 
 def identity(name):
@@ -79,6 +48,8 @@ def longest_wait(site, began, ended):
 
 with cluster(TOML, "--memory", "128") as (folder, sites):
     prepare(sites)
+    it = Programs(folder)
+    expect, run, stop, start, install, wrong = it.expect, it.run, it.stop, it.start, it.install, it.wrong
     load, began = Load(folder), time.time()
     install(NEXT), install(THIS)
     ended = time.time()

@@ -25,8 +25,8 @@ const BOOKINGS: [(&str, &str, &str); 7] = [
     ("LANE", "B", "C"),
 ];
 
-/// In formats 7 and 9.
-const RELEASES: [&str; 2] = ["d723344f", "7c3033ae"];
+/// In formats 7, 9 and 10.
+const RELEASES: [&str; 3] = ["d723344f", "7c3033ae", "d253b174"];
 
 #[test]
 fn a_stopped_cluster_opens_whole() {
@@ -95,6 +95,24 @@ fn restore(release: &str) {
     }
     stored.check_answers(&[Request, Row, Index, Schema, Role]);
     go_on_writing(&stored);
+}
+
+#[test]
+fn an_encrypted_continuous_backup_restores_whole() {
+    let stored = Stored::unpack("d253b174/continuous", MINUTE);
+    stored.run(&format!("restore file://{} --key-file backup.key --no-start", stored.cluster.path("saved").display()));
+    stored.up("--new-ports");
+    stored.check_answers(&[Request, Row, Index, Schema, Role]);
+    go_on_writing(&stored);
+}
+
+#[test]
+fn a_deployed_cluster_that_was_changed_starts_on_its_first_files() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/stored");
+    for release in ["d723344f", "d253b174"] {
+        let words = ["open", env!("CARGO_BIN_EXE_tidemark"), &format!("{folder}/{release}-deployed.tar.xz")];
+        archive::succeed(Command::new(format!("{folder}/deployed.py")).args(words));
+    }
 }
 
 /// With TLS the folder has an authority, and the sites have stored signed changes of the schema.
