@@ -1,9 +1,9 @@
 # Some errors around cursors and records differ from PostgreSQL's
 
-**Not fixed: [a stated limit](../limits-of-the-design.md).**
+**Open.** For a while it was wrongly called [a limit](../limits-of-the-design.md).
 
 **How it shows.** A table that a cursor of the same transaction reads can still be changed if that transaction has made, rewritten or renamed it, or through another object, as by DROP INDEX or DROP SCHEMA. PostgreSQL 15 says `55006` (P96).
-And a `FOR` loop that is left early fails if its query fails on a later row, as by dividing by zero. PostgreSQL never computes that row (P92).
+A `FOR` loop that was left early failed on a later row, which [is fixed](loop_fails_on_row_it_never_reaches.md).
 `SELECT r.*` gives the fields of a record, where PostgreSQL says `42809`. A field that is named but not read is not checked for its type, where PostgreSQL says `42883`.
 A record that was given a row variable which had never been assigned has NULL fields, where PostgreSQL says `55000`.
 
@@ -17,4 +17,4 @@ One with `FOR UPDATE` got `0A000` if its rows had been removed or rewritten.
 The other cases have no fix in the code. Refusing the uses of records would only stop code that gives the right rows.
 Fetching every loop in batches would make each keep the old contents of the rows that it changes, which [has already broken sound work](locking_loop_keeps_old_rows.md).
 
-**Test.** `tests/defects/sql/cursor_and_record_errors_differ.py`, which tests the limit as it is stated, and gives PostgreSQL 15's outcome for each case.
+**Test.** `tests/defects/sql/cursor_and_record_errors_differ.py`, which is expected to fail, and gives PostgreSQL 15's outcome for each case.

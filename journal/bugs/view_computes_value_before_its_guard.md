@@ -4,8 +4,11 @@
 
 **How it showed.** A subquery on a view fails on a cast that its own WHERE guards.
 
-**Cause**, by reading: crates/sql/src/compile/planner/barrier.rs, `admit`: the value is settled before the guard, which reads no row of the view, is tested.
+**Cause.** Reading blamed `admit` in barrier.rs, for settling the value first. That was wrong. The barrier only kept the view from being merged, so its rows
+were hashed. A hashed source computed the key to look up before it tested its other conditions, with or without a view.
 
-**Fix.** Open; none has been tried. It came with the barrier of views, which is kept, since a hidden row in an error is worse.
+**Fix.** A key that can fail is computed only if the earlier conditions hold that read no row of the source (`divide` in planner/input.rs).
 
-**Test.** `tests/defects/sql/view_computes_value_before_its_guard.py`, which is expected to fail.
+**Cost.** Those conditions are tested twice.
+
+**Test.** `tests/defects/sql/view_computes_value_before_its_guard.py`.

@@ -307,6 +307,7 @@ impl Engine {
             routines,
             dependencies,
             requirements: unit.requirements,
+            chances: unit.chances,
             guesses,
             wear: unit.wear,
             bytes,

@@ -10,7 +10,7 @@ from defaults import attempt, cluster, connect, not_staged, sql, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n[copies.closures]\nB = ["A"]\n'
 QUERY = "SELECT c.*, x.berth FROM calls c JOIN closures x ON x.port = c.destination"
-CONDITIONS = ["is_large(teu)"]
+CONDITIONS = ["is_large(teu)", "(SELECT teu > 10)"]
 
 with cluster(CLUSTER) as (folder, sites):
     a = connect(sites["A"])
@@ -26,6 +26,6 @@ with cluster(CLUSTER) as (folder, sites):
         [attempt(a, f"SELECT berth FROM {source} WHERE port = 'A' AND {it}") for it in CONDITIONS]
         for source in (f"({QUERY}) s", "affected")
     )
-if control != [[(1,)]]:
+if control != [[(1,)]] * len(CONDITIONS):
     not_staged(f"without the view: {control}")
 verdict(seen != control, f"through the view: {dict(zip(CONDITIONS, seen, strict=True))}")

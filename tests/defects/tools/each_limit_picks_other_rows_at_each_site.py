@@ -11,6 +11,31 @@ from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 TOML = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n" + "".join(
     f'[copies.{t}]\nA = ["B"]\nB = ["A"]\n' for t in ("old", "new")
 )
+COPY = "INSERT INTO new SELECT port, id FROM"
+WITH_TIES = [
+    "UPDATE new SET id = (SELECT random() * 9)",
+    "UPDATE new SET id = r FROM random() r",
+    f"{COPY} old LIMIT 1",
+    f"{COPY} old ORDER BY id OFFSET 1",
+    f"{COPY} old UNION SELECT port, id + 1 FROM old ORDER BY 2 LIMIT 1",
+    f"{COPY} (SELECT DISTINCT ON (id) * FROM old) s",
+    f"{COPY} (SELECT *, row_number() OVER (ORDER BY id) n FROM old) s WHERE n = 1",
+    "INSERT INTO new SELECT port, row_number() OVER () FROM old",
+    "DELETE FROM new WHERE (port, id) IN (SELECT port, id FROM old LIMIT 1)",
+]
+WITHOUT_TIES = [
+    "INSERT INTO new SELECT port, random() * 9 FROM old ORDER BY port, id LIMIT 1",
+    f"{COPY} old WHERE port = 'A' ORDER BY id LIMIT 1",
+    f"{COPY} old UNION SELECT port, id + 1 FROM old ORDER BY 2, 1 LIMIT 1",
+    f"{COPY} (SELECT DISTINCT ON (id) * FROM old ORDER BY id, port) s",
+    f"{COPY} (SELECT *, rank() OVER (ORDER BY id) n FROM old) s WHERE n = 1",
+    f"{COPY} (SELECT *, row_number() OVER (PARTITION BY port) n FROM old) s WHERE n = 1",
+    f"{COPY} old WHERE EXISTS (SELECT 1 FROM old LIMIT 1)",
+    "INSERT INTO new SELECT DISTINCT ON (port) * FROM old",
+    "INSERT INTO new SELECT port, row_number() OVER (PARTITION BY port) FROM old",
+    "INSERT INTO new SELECT port, count(*) FROM old GROUP BY port ORDER BY port LIMIT 1",
+    "UPDATE new SET id = (SELECT id FROM old WHERE old.port <> new.port LIMIT 1)",
+]
 
 with cluster(TOML) as (folder, sites):
     a = connect(sites["A"])
@@ -28,4 +53,13 @@ with cluster(TOML) as (folder, sites):
     counts = {
         order: stored(order) for order in ("", "ORDER BY id", "GROUP BY 2, 1", "WHERE port >= current_setting('tidemark.site')")
     }
-verdict(max(counts.values()) > 1, f"LIMIT 1 stored {counts}")
+
+    def is_refused(statement):
+        tidemark(folder, "each", "DELETE FROM new", check=True)
+        done = tidemark(folder, "each", statement)
+        if done.returncode and "under `tidemark each`" not in done.stdout + done.stderr:
+            not_staged(done.stdout + done.stderr)
+        return bool(done.returncode)
+
+    misjudged = [it for it in WITH_TIES + WITHOUT_TIES if is_refused(it) != (it in WITH_TIES)]
+verdict(max(counts.values()) > 1 or misjudged, f"LIMIT 1 stored {counts}; misjudged: {misjudged}")

@@ -12,7 +12,7 @@ use super::scope::{Relation, Scope, locate};
 use super::{Binding, Compiler, Typed};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, too_complex, unsupported};
-use crate::plan::{Comparison, Expr, Generator, Joined, Part, Slot, Source, Sources};
+use crate::plan::{Chance, Comparison, Expr, Generator, Joined, Part, Slot, Source, Sources};
 use crate::syntax::tree::{self, Join, JoinKind, Locking, Matching};
 
 /// The most sources in one `FROM`. The planner keeps sets of them in a word.
@@ -89,6 +89,10 @@ impl Compiler<'_> {
         self.nullable_rows.extend(place.is_nullable.then_some((relation.first, presence)));
         let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
             && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);
+        let is_made_up = matches!(source, Source::Function { .. } | Source::Values(_));
+        if is_made_up && self.volatile_calls > calls.0 && self.references.len() == first_reference {
+            self.unit.chances.insert(Chance { query: None, reads_tables: false });
+        }
         let may_run_again = self.scopes.len() > 1 || self.in_named_query;
         let may_be_kept = is_always_the_same && may_run_again && is_worth_keeping(&source);
         if place.is_nullable && matches!(source, Source::Working(_)) {

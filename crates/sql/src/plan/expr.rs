@@ -61,6 +61,8 @@ pub enum Expr {
     Statement(Box<Expr>),
     /// True, unless computing the value fails.
     Settle(Box<Expr>),
+    /// Whether the role has these privileges.
+    Permitted(Arc<[crate::role::Requirement]>),
     /// A part of a function that did not compile. As in PostgreSQL, that matters only once it is reached.
     Fail(SqlError),
 }
@@ -172,7 +174,7 @@ impl Expr {
     /// The expressions directly inside this one, those of subqueries aside.
     pub fn children(&self) -> &[Expr] {
         match self {
-            Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Fail(_) => &[],
+            Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Permitted(_) | Self::Fail(_) => &[],
             Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
                 std::slice::from_ref(one)
             }
@@ -191,7 +193,7 @@ impl Expr {
 
     pub fn children_mut(&mut self) -> &mut [Expr] {
         match self {
-            Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Fail(_) => &mut [],
+            Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Permitted(_) | Self::Fail(_) => &mut [],
             Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
                 std::slice::from_mut(one)
             }

@@ -14,6 +14,7 @@ mod unplanned;
 mod window;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_value::ChangedSettings;
@@ -55,6 +56,7 @@ pub struct Plan {
     pub dependencies: crate::catalog::Dependencies,
     /// Those of the statement itself. Each function has its own.
     pub requirements: Vec<Requirement>,
+    pub chances: BTreeSet<Chance>,
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
@@ -135,6 +137,14 @@ impl Data {
     }
 }
 
+/// A part of a statement that serves all its rows, and could come out otherwise in another run: it is volatile, or picks among ties.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Chance {
+    /// Its [`Select::outline`], unless it is a function or `VALUES`.
+    pub query: Option<usize>,
+    pub reads_tables: bool,
+}
+
 /// What a statement or a function needs from outside itself, and may do.
 #[derive(Default)]
 pub struct Unit {
@@ -146,6 +156,7 @@ pub struct Unit {
     pub tables: TableUses,
     pub writes: bool,
     pub has_volatile_call: bool,
+    pub chances: BTreeSet<Chance>,
     pub reads_clock: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,

@@ -29,6 +29,8 @@ pub struct Select {
     pub keeps_snapshot: bool,
     /// Whether it is, or has taken in, a view whose reader must not see the rows that it leaves out.
     pub hides_rows: bool,
+    /// Whether another plan might give other rows.
+    pub picks_among_ties: bool,
     pub for_update: bool,
     /// Set if it has `FOR UPDATE` or is a whole statement with one inside, unless that statement is a write.
     pub locks: Option<Box<Locks>>,
@@ -73,6 +75,7 @@ impl Select {
             filter: None,
             keeps_snapshot: false,
             hides_rows: false,
+            picks_among_ties: false,
             for_update: false,
             locks: None,
             grouping: None,

@@ -26,11 +26,16 @@ pub struct Agreement<'plan> {
     read: BTreeSet<Slot>,
     /// The named queries that have been followed, each with the columns that were wanted.
     followed: Vec<(&'plan Stored, Subject, Vec<usize>)>,
+    may_have_ties: Option<&'plan Select>,
 }
 
 impl<'plan> Agreement<'plan> {
     pub fn on(subject: Subject, plan: &'plan Plan) -> Self {
-        Self { plan, subject, read: BTreeSet::new(), followed: Vec::new() }
+        Self { plan, subject, read: BTreeSet::new(), followed: Vec::new(), may_have_ties: None }
+    }
+
+    pub fn despite_ties_in(self, may_have_ties: Option<&'plan Select>) -> Self {
+        Self { may_have_ties, ..self }
     }
 
     /// `value` is made from each row that `query` puts at `first`.
@@ -58,10 +63,10 @@ impl<'plan> Agreement<'plan> {
         self.subject == Subject::Values || self.exprs(exprs)
     }
 
-    /// For a value that is made from many rows.
-    fn with_rows(&mut self, is_needed: bool, follow: impl FnOnce(&mut Self) -> bool) -> bool {
+    /// Where rows decide values, agreement on `one` of them takes both.
+    fn strictly(&mut self, is_needed: bool, one: Subject, follow: impl FnOnce(&mut Self) -> bool) -> bool {
         let subject = self.subject;
-        if is_needed && subject == Subject::Values {
+        if is_needed && subject == one {
             self.subject = Subject::Both;
         }
         let holds = with_stack(|| follow(self));
@@ -84,7 +89,7 @@ impl<'plan> Agreement<'plan> {
             Expr::Builtin(_) | Expr::System(..) => self.subject == Subject::Rows,
             Expr::Intrinsic(intrinsic) => !intrinsic.operation.is_volatile(),
             Expr::Call { callee, .. } => self.routine(*callee),
-            Expr::Subquery(it) => self.with_rows(true, |this| this.whole(&it.select)),
+            Expr::Subquery(it) => self.strictly(true, Subject::Values, |this| this.whole(&it.select)),
             _ => true,
         }
     }
@@ -109,9 +114,19 @@ impl<'plan> Agreement<'plan> {
 
     fn select(&mut self, query: &'plan Select, wanted: &[usize]) -> bool {
         let is_cut = query.limit.is_some() || query.offset.is_some();
-        let picks_rows = |at| query.distinct || is_cut && query.sort.iter().any(|key| key.index == at);
-        let order = Vec::from_iter(query.sort.iter().map(|key| key.index));
-        if is_cut && self.subject == Subject::Rows && !Self::on(Subject::Values, self.plan).select(query, &order) {
+        let picks_rows = |at| match query.distinct {
+            true if query.distinct_on.is_empty() || query.distinct_on.contains(&at) => true,
+            is_distinct => (is_distinct || is_cut) && query.sort.iter().any(|key| key.index == at),
+        };
+        let has_windows = query.expansion.as_ref().is_some_and(|it| it.windows.is_some());
+        let compete = is_cut || has_windows || !query.distinct_on.is_empty();
+        let has_ties = query.picks_among_ties && self.may_have_ties.is_none_or(|it| !std::ptr::eq(it, query));
+        // Where rows compete, one that one site's clock leaves out makes room for another site's.
+        if self.subject != Subject::Values && has_ties
+            || compete
+                && self.subject == Subject::Rows
+                && !Self::on(Subject::Both, self.plan).despite_ties_in(self.may_have_ties).select(query, wanted)
+        {
             return false;
         }
         let late = query.late.iter().flat_map(|late| &late.outputs).map(|(at, output)| (*at, output));
@@ -141,7 +156,9 @@ impl<'plan> Agreement<'plan> {
         }
         let conditions = query.filter.iter().chain(query.guard.as_deref()).chain(&query.limit).chain(&query.offset);
         holds
-            && self.with_rows(is_of_many, |this| this.conditions(conditions) && this.source(&query.source, &query.row))
+            && self.strictly(is_of_many, Subject::Values, |this| {
+                this.conditions(conditions) && this.source(&query.source, &query.row)
+            })
     }
 
     fn sets(&mut self, sets: &'plan [Vec<SetCall>]) -> bool {
@@ -166,7 +183,9 @@ impl<'plan> Agreement<'plan> {
             Source::Values(rows) => self.exprs(rows.iter().flat_map(|row| wanted.iter().filter_map(|&at| row.get(at)))),
             Source::Function { generator, arguments, .. } => self.function(generator, arguments, row),
             Source::Join(inputs) => self.join(inputs),
-            Source::FullJoin(join) => self.hashing(&join.hashing) && join.sides.iter().all(|side| self.join(side)),
+            Source::FullJoin(join) => self.strictly(true, Subject::Rows, |this| {
+                this.hashing(&join.hashing) && join.sides.iter().all(|side| this.join(side))
+            }),
             Source::Combination(both)
                 if self.subject == Subject::Values || both.all && both.operator == SetOperator::Union =>
             {
@@ -192,10 +211,15 @@ impl<'plan> Agreement<'plan> {
 
     /// An input may read those before it.
     fn join(&mut self, inputs: &'plan [Input]) -> bool {
+        let has_table = inputs.iter().any(|input| matches!(input.source, Source::Table(_)));
         inputs.iter().rev().all(|input| {
-            self.conditions(input.guard.iter().chain(&input.filter).chain(&input.after))
-                && input.hashing.iter().all(|hashing| self.hashing(hashing))
-                && with_stack(|| self.source(&input.source, &input.row))
+            // An outer join's condition picks values too. So does any condition among rows that the statement makes up.
+            self.conditions(&input.after)
+                && self.strictly(input.optional || !has_table, Subject::Rows, |this| {
+                    this.conditions(input.guard.iter().chain(&input.filter))
+                        && input.hashing.iter().all(|hashing| this.hashing(hashing))
+                        && this.source(&input.source, &input.row)
+                })
         })
     }
 

@@ -39,11 +39,7 @@ impl Machine<'_> {
             (machine.frame, machine.snapshots.in_use) = query;
             Ok(true)
         };
-        let (mut batch_rows, later_batch_rows) = if self.call_depth == 0 && !self.context.session.is_in_block {
-            (1, 1)
-        } else {
-            (FIRST_BATCH_ROWS, BATCH_ROWS)
-        };
+        let (mut batch_rows, later_batch_rows) = self.batch_sizes();
         let mut batch = Buffer::new(self.memory);
         let mut take_row = |machine: &mut Self, row: &mut [_]| {
             batch.push(row)?;
@@ -65,5 +61,15 @@ impl Machine<'_> {
         }
         self.set(rows.found, any);
         Ok(if flow == Flow::Exit(label) || flow == Flow::Continue(label) { Flow::Next } else { flow })
+    }
+
+    /// How many of the first `rows` PostgreSQL hands to a loop before it computes the next.
+    pub fn in_whole_batches(&self, rows: usize) -> usize {
+        let (first, later) = self.batch_sizes();
+        rows.checked_sub(first).map_or(0, |rest| rows - rest % later)
+    }
+
+    fn batch_sizes(&self) -> (usize, usize) {
+        if self.call_depth == 0 && !self.context.session.is_in_block { (1, 1) } else { (FIRST_BATCH_ROWS, BATCH_ROWS) }
     }
 }

@@ -145,6 +145,7 @@ impl Machine<'_> {
             Expr::Subquery(subquery) => self.memoized(subquery),
             Expr::Statement(expr) => self.with_snapshot(|machine| machine.value(expr)),
             Expr::Settle(value) => self.value(value).map(|_| true.into()),
+            Expr::Permitted(needs) => Ok(self.grantee.is_none_or(|it| it.check(needs.iter()).is_ok()).into()),
             Expr::Fail(error) => Err(error.clone().into()),
         }
     }

@@ -291,6 +291,7 @@ fn bare_plan(frame_slots: usize) -> Plan {
         routines: vec![],
         dependencies: Default::default(),
         requirements: vec![],
+        chances: Default::default(),
         guesses: Default::default(),
         wear: vec![],
         bytes: 0,

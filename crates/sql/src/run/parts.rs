@@ -6,7 +6,7 @@ use tidemark_base::Access;
 use super::agreement::{Agreement, Subject};
 use crate::catalog::{Catalog, ReferentialAction, Table};
 use crate::error::{Result, unsupported};
-use crate::plan::{Conflict, Expr, Insert, Plan, Source, Write, WriteKind};
+use crate::plan::{Chance, Conflict, Data, Expr, Insert, Plan, Select, Source, Write, WriteKind};
 
 pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) -> Result {
     let refuse = |what: &str, hint| Err(unsupported(format!("{what} under `tidemark each`"), hint).into());
@@ -19,6 +19,9 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
     } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
         let hint = "Join it on the owner column, and not in a function; or first copy what you need to another table.";
         refuse("reading other owners' rows of a table that is written", hint)
+    } else if !plan.chances.iter().all(|chance| concerns_one_site(chance, write)) {
+        let hint = "End each ORDER BY with the primary key's columns, and first store what is drawn once for all rows.";
+        refuse("a volatile query, or a LIMIT, a DISTINCT ON or a window whose order may have ties,", hint)
     } else if matches!(&write.kind, WriteKind::Insert(insert) if !agrees_on_owners(write, insert, plan)) {
         let hint = "Give the owner column the owner of the row that is read, or call volatile functions only for other columns.";
         refuse("an INSERT whose rows or owners each site may work out differently", hint)
@@ -50,7 +53,8 @@ fn keeps_owners(write: &Write) -> bool {
 /// Foreign keys' actions write tables too, and a key that crosses owners writes other parts' rows.
 fn reads_no_other_part(write: &Write, plan: &Plan, catalog: &mut Catalog) -> Result<bool> {
     let is_apart = |table: &Table, crosses: bool| {
-        let mut reads = write.reaches.iter().filter(|reach| reach.table.id == table.id && !reach.is_written);
+        let mut reads =
+            write.reaches.iter().filter(|reach| reach.table.id == table.id && (crosses || !reach.is_written));
         reads.all(|reach| !crosses && reach.by_values.keeps_to_written())
             && !plan.routines.iter().any(|(routine, _)| routine.unit.tables.reads(table.id))
     };
@@ -91,12 +95,53 @@ fn agrees_on_owners(write: &Write, insert: &Insert, plan: &Plan) -> bool {
     let Some((query, first)) = &insert.query else {
         return given_owners(write, insert).all(|owner| Agreement::on(Subject::Values, plan).holds_but_for_site(owner));
     };
-    let mut reads = write.reaches.iter().filter(|reach| !reach.is_written).peekable();
-    let reads_only_its_share = reads.peek().is_some()
-        && reads.all(|reach| reach.by_values.keeps_to_written())
-        && matches!(query.source, Source::Table(_) | Source::Join(_));
+    let is_found_at_one_site = reads_only_its_share(write) && has_rows_of_tables(query);
     given_owners(write, insert).all(|owner| Agreement::on(Subject::Values, plan).holds(Some(owner), query, *first))
-        && (reads_only_its_share || Agreement::on(Subject::Rows, plan).holds(None, query, *first))
+        && (is_found_at_one_site
+            || Agreement::on(Subject::Rows, plan)
+                .despite_ties_in(picks_within_owners(write))
+                .holds(None, query, *first))
+}
+
+fn has_rows_of_tables(query: &Select) -> bool {
+    match &query.source {
+        Source::Select(inner) => has_rows_of_tables(inner),
+        source => matches!(source, Source::Table(_) | Source::Join(_)),
+    }
+}
+
+fn concerns_one_site(chance: &Chance, write: &Write) -> bool {
+    chance.reads_tables && reads_only_its_share(write)
+        || picks_within_owners(write)
+            .is_some_and(|query| chance.query == Some(query.outline) || hands_on(query, chance))
+}
+
+/// Whether each row of `query` is made from one row of the `chance`, which no other row uses.
+fn hands_on(query: &Select, chance: &Chance) -> bool {
+    let is_cut = query.limit.is_some() || query.offset.is_some();
+    let mixes_rows = is_cut || query.distinct || query.grouping.is_some() || query.expansion.is_some();
+    !mixes_rows
+        && match &query.source {
+            _ if chance.query == Some(query.outline) => true,
+            Source::Select(inner) => hands_on(inner, chance),
+            Source::Stored(stored) => matches!(&stored.statement, Data::Select(inner) if hands_on(inner, chance)),
+            _ => false,
+        }
+}
+
+/// An INSERT's query, if no row of it bears on one that gets another owner. One site then makes each choice.
+fn picks_within_owners(write: &Write) -> Option<&Select> {
+    let WriteKind::Insert(insert @ Insert { query: Some((query, _)), .. }) = &write.kind else { return None };
+    let is_key = |owner: &Expr| query.distinct_on.iter().any(|&at| std::ptr::eq(&query.outputs[at], owner));
+    let windows = query.expansion.as_ref().and_then(|it| it.windows.as_ref());
+    let has_only_distinct_on = query.limit.is_none() && query.offset.is_none() && windows.is_none();
+    let is_apart = !query.picks_among_ties || has_only_distinct_on && owners(write, insert).all(is_key);
+    (is_apart && !windows.is_some_and(|it| it.inputs.iter().any(Expr::is_volatile))).then_some(query)
+}
+
+fn reads_only_its_share(write: &Write) -> bool {
+    let mut reads = write.reaches.iter().filter(|reach| !reach.is_written).peekable();
+    reads.peek().is_some() && reads.all(|reach| reach.by_values.keeps_to_written())
 }
 
 /// What gives the owner of each of its rows: a value, or the default.

@@ -7,7 +7,7 @@ use super::expr::Values;
 use super::{ALL, Buffer, Machine, Sink, effort};
 use crate::catalog::{Catalog, Privilege, replace_search_path, search_path};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unread_field, unsupported};
-use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
+use crate::plan::{Data, Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::setting::changed;
 use crate::stack;
 use crate::{Grantee, Notice, Severity};
@@ -243,7 +243,17 @@ impl<'run> Machine<'run> {
             Head::Rows(rows) => {
                 // The body may change the variables and the rows that the statement reads, so that runs to its end first.
                 let mut buffer = Buffer::new(self.memory);
-                let count = self.statement_of(rows, ALL, &mut |_, row| buffer.push(row))?;
+                let (count, failure) = match Error::apart(self.statement_of(rows, ALL, &mut |_, row| buffer.push(row)))?
+                {
+                    // The loop may be left before PostgreSQL would fetch the row that fails.
+                    Err(error)
+                        if matches!(rows.statement, Data::Select(_)) && error.code.as_str().starts_with("22") =>
+                    {
+                        buffer.rows.truncate(self.in_whole_batches(buffer.rows.len()));
+                        (buffer.rows.len() as u64, Some(error))
+                    }
+                    count => (count?, None),
+                };
                 self.set(rows.row_count, count.cast_signed());
                 if count == 0 {
                     self.assign_row(rows, &mut [])?;
@@ -251,7 +261,7 @@ impl<'run> Machine<'run> {
                 let mut remaining = buffer.rows.iter_mut();
                 turns(self, Some(rows.found), &mut |machine| match remaining.next() {
                     Some(row) => machine.assign_row(rows, row).map(|()| true),
-                    None => Ok(false),
+                    None => failure.clone().map_or(Ok(false), |error| Err(error.into())),
                 })
             }
         }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::Goal;
+use super::barrier::never_fails;
 use super::join_order::{Rows, SourceSet, Term};
 use crate::compile::Compiler;
 use crate::compile::seek::precision;
@@ -192,7 +193,13 @@ fn divide(placing: &Placing, is_own: &dyn Fn(&Expr) -> bool) -> (Vec<Expr>, Hash
                 owner = Some(earlier.clone());
                 own.push(expr.clone());
             }
-            Some(sides) => keys.push(sides.map(Expr::clone)),
+            Some([here, earlier]) => {
+                // The key is computed before the rest is tested, though some of that may be there to keep it from failing.
+                let is_guard = |it: &&Expr| !never_fails(earlier) && !reads_row(it) && !it.is_volatile();
+                let guard = conjunction(rest.iter().filter(is_guard).cloned().collect());
+                let guarded = guard.map(|guard| Expr::Case(vec![guard, earlier.clone(), Expr::NULL]));
+                keys.push([here.clone(), guarded.unwrap_or_else(|| earlier.clone())]);
+            }
             None => rest.push(expr.clone()),
         }
     }

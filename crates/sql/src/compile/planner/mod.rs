@@ -21,6 +21,7 @@ mod join_order;
 mod push;
 mod selectivity;
 mod semi_join;
+mod ties;
 mod trim;
 mod ways;
 
@@ -36,7 +37,7 @@ use super::seek_order::{Following, Ordered, wanted_orders};
 use super::terms::conjunction;
 use crate::catalog::Table;
 use crate::error::Result;
-use crate::plan::{Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use};
+use crate::plan::{Chance, Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use};
 use crate::sampling::Oracle;
 use crate::stack;
 
@@ -91,6 +92,13 @@ impl Compiler<'_> {
     fn plan_query(&mut self, select: &mut Select, wanted: f64) -> Result {
         if !matches!(select.source, Source::Unplanned(_)) {
             return Ok(());
+        }
+        select.picks_among_ties = ties::picks_among_ties(select);
+        let outer = self.planning.first_slot..select.first_slot;
+        let is_correlated = || select.exprs().any(|it| ties::slots_read(it).iter().any(|slot| outer.contains(slot)));
+        if (select.picks_among_ties || select.exprs().any(Expr::is_volatile)) && !is_correlated() {
+            let reads_tables = !self.outlines[select.outline].tables.is_empty();
+            self.unit.chances.insert(Chance { query: Some(select.outline), reads_tables });
         }
         stack::with_stack(|| self.plan_with_semi_joins(select, wanted))?;
         postpone_volatile_outputs(select);

@@ -42,6 +42,8 @@ pub struct Derivation<'facts, 'all> {
     pub tables: BTreeSet<Slot>,
     /// Set once the tests may read tables: the slots for [`KeyTest::sought`].
     sought: Option<Slot>,
+    /// Set while it derives what only a role runs from which the views hide nothing.
+    pub sees_hidden_rows: bool,
     is_exact: bool,
     copied_nodes: usize,
 }
@@ -63,6 +65,7 @@ impl Compiler<'_> {
             witnesses: vec![],
             tables: BTreeSet::new(),
             sought: None,
+            sees_hidden_rows: false,
             is_exact: true,
             copied_nodes: 0,
         };

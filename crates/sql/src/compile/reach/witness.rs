@@ -40,7 +40,7 @@ impl Derivation<'_, '_> {
                 }
                 let earlier = self.witnesses.len();
                 self.add_witnesses_of(term);
-                match self.condition(term) {
+                match self.condition(term).or_else(|| self.privileged_condition(term, compiler)) {
                     Some(term) => filter.push(term),
                     None => self.witnesses.truncate(earlier),
                 }
@@ -53,7 +53,7 @@ impl Derivation<'_, '_> {
     /// Whether `term` could hand a function a row that a view hides. The witnesses may be some of its tables, without what hides the row.
     pub fn may_show_hidden_row(&self, term: &Expr) -> bool {
         let facts = self.facts;
-        if facts.hidden.is_empty() {
+        if facts.hidden.is_empty() || self.sees_hidden_rows {
             return false;
         }
         let is_hidden = |&slot: &Slot| {
@@ -62,6 +62,18 @@ impl Derivation<'_, '_> {
         let origins = facts.origins(slots_read(term));
         let mut parts = origins.iter().filter_map(|slot| facts.definitions.get(slot).copied()).chain([term]);
         origins.iter().any(is_hidden) && parts.any(may_call_again)
+    }
+
+    /// A condition that [may show a hidden row](Self::may_show_hidden_row), for a role that could read the row anyway.
+    fn privileged_condition(&mut self, term: &Expr, compiler: &Compiler) -> Option<Expr> {
+        if !self.may_show_hidden_row(term) {
+            return None;
+        }
+        self.sees_hidden_rows = true;
+        let term = self.condition(term);
+        self.sees_hidden_rows = false;
+        let is_permitted = Expr::Permitted(compiler.outlines.waived.iter().cloned().collect());
+        Some(Expr::Case(vec![is_permitted, term?, Expr::Constant(true.into())]))
     }
 
     fn condition(&mut self, term: &Expr) -> Option<Expr> {
