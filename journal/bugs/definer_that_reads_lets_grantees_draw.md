@@ -9,5 +9,4 @@ not compile.
 
 **Test.** `a_definer_function_that_only_reads_makes_no_writer_of_its_grantees` in `crates/tidemark/tests/sessions/privileges.rs`.
 
-**Cost.** GRANT compiles those functions. If a view that one reads later comes to draw or write, its grantees get `42501` until
-the next GRANT.
+**Cost.** GRANT compiles those functions. So does [replacing a view](replaced_view_needs_new_grant.md).

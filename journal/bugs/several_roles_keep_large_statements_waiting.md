@@ -1,6 +1,6 @@
 # Several roles together keep others' large statements waiting
 
-**Not fixed: [a stated limit](../limits-of-the-design.md).** It costs time. Short statements that need under 256 KiB go on.
+**Open** (P8, P64). It costs time. Short statements that need under 256 KiB go on.
 
 **How it shows.** On a budget of 256 MiB, two terminals run endless loops that hold 60 MB each, or seven run loops that only compute. Another terminal's update of 20,000 rows gets `57014`.
 
@@ -25,4 +25,4 @@ So it only raises the number of roles that it takes, and it was not kept. With n
 
 `ALTER ROLE ... SET statement_timeout` shortens each wait, and DROP ROLE ends it.
 
-**Test.** `tests/defects/security/several_roles_keep_large_statements_waiting.py`, which tests the limit as it is stated.
+**Test.** `tests/defects/security/several_roles_keep_large_statements_waiting.py`, which is expected to fail.

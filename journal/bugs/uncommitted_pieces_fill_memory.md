@@ -1,18 +1,15 @@
-# A node that has been taken over can fill its holders' memory
+# A node that had been taken over could fill its holders' memory
 
-**Open.** [The entry on a node that lies](lying_node_stops_other_sites.md) says how it shows, why we found no sound bound, and what to do.
+**How it showed.** In a test of what one node's key allows. 600 pieces of 1 MiB, of an update that was never committed, took a holder with a budget of 128 MiB to 680 MiB. Pieces are stored too, so a restart did not free it.
 
-**Test.** `tests/defects/security/uncommitted_pieces_fill_memory.py`, which is expected to fail. About 350 pieces of 1 MiB made a node with a budget of 128 MiB grow by 400 MiB.
-It is marked `race`, since a busy holder may drop the pieces.
+**Cause.** A holder must keep a writer's pieces until it hears what has become of them, and had no bound.
 
-**What a fix needs.** None of this is built.
+**Fix.** It takes no more of one writer's pieces than a writer with its own budget can have open (`Limits::staged_bytes_max`). A staged run keeps its reservation, only two can overdraw the pool, and the pieces of each come to a quarter of a transaction's memory at most.
+The stream, a reseed and a fill are counted apart, because a reseed brings the stream's open pieces again and must be able to replace them.
 
-- The holder's side is small. `Leader::must_drop` refuses a writer's pieces while those that its *applied* state has open exceed a bound. If no prefix of an honest stream exceeds it, that never stalls one.
-- So the bound must be the cluster's, in the plan. Each holder's own budget would not do: a writer with a larger one would stop that stream for good.
-- The writer must keep to it. `Stager` would hold back a transaction's first piece until the open ones leave room, and refuse one that is larger by itself. The transaction that has the site to itself must not wait
-  for room that others hold while they wait for it. Reseeds and fills carry pieces too.
-- Its default is the hard part. The manual lets one transaction write 144 MiB for each GiB of the budget, so a default that keeps that promise at 8 GiB protects no small node. `deploy` knows the budget, and could write it.
+An earlier design wanted the bound in the plan, so that budgets could differ. But a holder cannot keep what exceeds its memory wherever the bound is written, and the manual already asks for equal budgets.
 
-Keeping open pieces only in the store would end this script's attack and not the weakness, since the liar could then commit them.
+**Cost.** A writer with a far larger budget than its holder's can now stop that holder's copies, where it used to take the holder past its budget. That takes over 320 MiB of open transactions, and lasts until the holder has a larger budget or is reseeded. The log says so.
+The bound is for each writer, and [on a small node](small_node_passes_its_budget.md) it is above the budget. Fences and intents from a liar have not been bounded.
 
-Another way needs no bound in the plan: a holder that is over its own asks for a reseed, which brings committed rows in small chunks. That copy would lose the feed of an honest large update. It has not been tried.
+**Test.** `tests/defects/security/uncommitted_pieces_fill_memory.py`, with its limit unchanged.

@@ -1,6 +1,6 @@
 # Guessers at a user's own address keep that user waiting
 
-**Not fixed: [a stated limit](../limits-of-the-design.md).** No cure is known that keeps the limit on guesses.
+**Open** (P109). No cure is known that keeps the limit on guesses.
 
 **How it shows.** 150 connections send wrong passwords for one user. The right password, from the same address and to the same node, waits for
 over 20 s. Other users at that address wait at most 250 ms for each name that is being guessed, and other addresses do not wait at all.
@@ -14,4 +14,4 @@ among them, a guess is as likely to be checked next as the login is. With *n* gu
 a refusal, and so has no limit. A higher *r* would pass the script, and fail with more guessers. Give terminals addresses of their own, or put the
 limit in the proxy that they share.
 
-**Test.** `tests/defects/security/wrong_passwords_lock_out_user.py`, which tests the limit as it is stated.
+**Test.** `tests/defects/security/wrong_passwords_lock_out_user.py`, which is expected to fail.

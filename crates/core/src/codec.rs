@@ -71,6 +71,7 @@ mod tests {
                 through: StreamNumber(3),
                 marks: tidemark_wire::promises::Marks::all(Tick(200)),
                 tenure: None,
+                stamp: None,
                 sent: None,
             },
             Event::CollectGarbage(GarbageCollection {

@@ -10,6 +10,12 @@ pub trait Notary: Send + Sync {
     /// `signer` is a node's name. A signature outlives its key's validity, if the statement is `dated` from before the end of that.
     fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> bool;
 
+    /// A new secret, for [`Self::stamp`].
+    fn draw_key(&self) -> [u8; 16];
+
+    /// What nobody can work out without `key`. It is the same at every node and in every release.
+    fn stamp(&self, key: &[u8], statement: &[u8]) -> u64;
+
     /// What another node needs to make its [`Seal`] with this one. It is no secret. It changes with the certificate, but a seal
     /// lasts until this node stops.
     fn introduction(&self) -> Bytes;

@@ -5,6 +5,7 @@ use tidemark_base::{Access, CatalogUses, Executor, Stop, Summary, TableId, Verdi
 use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
+use crate::audit::{Audit, Auditor};
 use crate::program::encode;
 use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, rights_of};
 
@@ -19,6 +20,7 @@ pub struct SqlExecutor {
     pub engine: Engine,
     /// Otherwise a long run reads the clock now and then, to correct the engine's estimates of its time.
     is_without_stopwatch: bool,
+    audit: Option<Audit>,
 }
 
 impl SqlExecutor {
@@ -27,8 +29,12 @@ impl SqlExecutor {
     }
 
     /// `founder` is the administrator who is not in the catalog.
-    pub fn with_founder(founder: &str) -> Self {
-        Self { engine: Engine::with_founder(founder), is_without_stopwatch: false }
+    pub fn with_founder(founder: &str, auditor: Auditor) -> Self {
+        Self {
+            engine: Engine::with_founder(founder),
+            is_without_stopwatch: false,
+            audit: Some(Audit::new(auditor, founder)),
+        }
     }
 
     /// For the simulator, in which nothing may depend on real time.
@@ -89,6 +95,9 @@ impl Executor for SqlExecutor {
             return Ok(Verdict { commit: false, has_lost: false, answer: encode(&report) });
         };
         let report = self.run_once(&program, access)?;
+        if let Some(audit) = self.audit.as_ref().filter(|_| program.commit && matches!(report.end, End::Done)) {
+            audit.note(&program, &report);
+        }
         Ok(Verdict {
             commit: program.commit && matches!(report.end, End::Done | End::Reserved(_) | End::Claimed(_)),
             has_lost: matches!(report.end, End::Changed { .. }),

@@ -3,6 +3,7 @@
 //! A session sends a transaction as a [`Program`], and gets a [`Report`] back. To the core both are only bytes: it calls
 //! [`SqlExecutor`] with a [`tidemark_base::Access`]. This crate knows nothing of sockets, sessions or replication.
 
+mod audit;
 mod copy_reader;
 pub mod errors;
 mod executor;
@@ -15,6 +16,7 @@ mod rights;
 mod run;
 mod stopwatch;
 
+pub use audit::{Auditor, is_large_write};
 pub use copy_reader::{BINARY_SIGNATURE, CopyReader};
 pub use executor::SqlExecutor;
 pub use guard::{Guard, Notes, Read, culprit};

@@ -197,6 +197,9 @@ pub struct Report {
     /// [`Answer::guesses`], for the call that failed.
     #[n(4)]
     pub guesses: Option<Box<Guesses>>,
+    /// The calls of a finished run that are [large writes](crate::is_large_write), each with the rows written up to its end.
+    #[cbor(skip)]
+    pub large_writes: Vec<(usize, u64)>,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -469,7 +472,7 @@ impl Call {
 
 impl Report {
     pub fn new(answers: Vec<Answer>, end: End) -> Self {
-        Self { answers, end, last_values: None, unused_locks: None, guesses: None }
+        Self { answers, end, last_values: None, unused_locks: None, guesses: None, large_writes: Vec::new() }
     }
 
     pub fn failed(error: SqlError) -> Self {

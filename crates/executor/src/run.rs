@@ -36,7 +36,7 @@ impl Run<'_> {
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::with_capacity(1), 0);
         let (mut draws, mut shortfalls, mut asides) = (Draws::new(&program.filled_stocks), Vec::new(), Vec::new());
-        let mut has_written_rows = false;
+        let mut written = crate::audit::Written::default();
         let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
             Ok(grantee) => grantee,
             Err(error) => return Ok(Report::failed(error)),
@@ -57,7 +57,7 @@ impl Run<'_> {
             let mut guesses = call.guesses.clone();
             let caller = self.caller(program, call, grantee.as_ref(), &mut guesses);
             let result = catch_panic(|| self.call(call, index, caller, &mut draws, &mut context, &mut guard));
-            has_written_rows |= guard.has_written_rows;
+            written.note(index, &guard);
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             asides.extend(draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
             if asks_for_another_lock(call, index, &shortfalls) {
@@ -103,7 +103,7 @@ impl Run<'_> {
             let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
             let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
             let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
-            return Ok(Report { answers, end, last_values, unused_locks, guesses });
+            return Ok(Report { answers, end, last_values, unused_locks, guesses, large_writes: Vec::new() });
         }
         if shortfalls.is_empty() && !program.commit {
             shortfalls = asides;
@@ -113,10 +113,10 @@ impl Run<'_> {
             return Ok(Report::new(Vec::new(), End::NeedsValues(shortfalls)));
         }
         roll_back_after(&program.calls, access);
-        if has_written_rows && program.commit && self.rights.may_administer() {
+        if written.has_rows && program.commit && self.rights.may_administer() {
             fence_change(access)?;
         }
-        Ok(Report::new(answers, End::Done))
+        Ok(Report { large_writes: written.large, ..Report::new(answers, End::Done) })
     }
 
     fn caller<'call>(

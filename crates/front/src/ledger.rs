@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock, Weak};
 
 use tidemark_base::{LoggedKinds, Position, Settings as ClusterSettings};
-use tidemark_executor::{Answer, Call, Input, Statement};
+use tidemark_executor::{Answer, Call, Input, SqlExecutor, Statement, is_large_write};
 use tidemark_session::settings::Settings;
 use tidemark_session::{Ran, Standing};
 use tidemark_sql::{Tag, outline};
@@ -16,8 +16,8 @@ use crate::statements::{Execution, Statements};
 use crate::tally::Fate;
 use crate::{AUDIT, STATEMENT_LOG};
 
-/// A transaction that writes this many rows is audited.
-const LARGE_WRITE_ROWS: u64 = 1000;
+const CHANGE: &str = "a change of the schema or of roles";
+const LARGE_WRITE: &str = "a large write";
 const IDLE_CAPACITY_MAX: usize = 4;
 
 /// Stands for a run with no statement of its own.
@@ -55,6 +55,17 @@ macro_rules! log {
         let (origin, application) = (caller.address.ip().to_canonical(), caller.watch.look().application);
         tracing::info!(target: $target, %origin, user = caller.user, application, process_id, $($rest)*)
     }};
+}
+
+/// One that writes the leader's lines of the audit log.
+pub fn audited_executor(founder: &str) -> SqlExecutor {
+    SqlExecutor::with_founder(founder, audit_before_commit)
+}
+
+fn audit_before_commit(user: &str, process_id: u32, statement: &Statement, rows_in_transaction: Option<u64>) {
+    let what = if statement.changes_schema() { CHANGE } else { LARGE_WRITE };
+    let statement = outline::for_log(&statement.text);
+    tracing::info!(target: AUDIT, user, process_id, outcome = "may commit", rows_in_transaction, statement, "{what}");
 }
 
 impl Ledger {
@@ -112,9 +123,9 @@ impl Ledger {
             let before = open.rows_written;
             open.rows_written += rows_written;
             let what = if statement.changes_schema() {
-                "a change of the schema or of roles"
-            } else if open.rows_written / LARGE_WRITE_ROWS > before / LARGE_WRITE_ROWS {
-                "a large write"
+                CHANGE
+            } else if is_large_write(rows_written, open.rows_written) {
+                LARGE_WRITE
             } else if fate == Fate::Unknown && statement.starts_with(&["DELETE", "UPDATE", "DO"]).is_some() {
                 "a write of unknown size"
             } else {

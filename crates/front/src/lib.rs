@@ -31,6 +31,7 @@ pub use accounts::founder_verifier;
 pub use activity::{Inquiry, NodeReport};
 pub use backend::{Backend, Submitted};
 pub use config::{FrontConfig, LoginSecrets, Tls};
+pub use ledger::audited_executor;
 pub use listener::serve;
 pub use registry::Connections;
 pub use spare_core::SpareCore;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tidemark_core::{Input, Node, Part, Setup, Term, Tuning};
-use tidemark_front::{Connections, FrontConfig, SqlExecutor};
+use tidemark_front::{Connections, FrontConfig, SqlExecutor, audited_executor};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -91,7 +91,7 @@ struct Parts {
 impl Parts {
     /// Must be called on the main thread's runtime.
     fn start(self, poller: Poller, listeners: Listeners, threads: &[Handle]) -> anyhow::Result<Lifetime> {
-        let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.current().client_user));
+        let executor = Arc::new(audited_executor(&self.config.secrets.current().client_user));
         let mut node = self.start_node(executor.clone());
         crate::file_edits::check_and_note(&self.config.plan, &self.arguments.cluster, &node, &self.arguments.data_dir)?;
         self.report_set_aside(&mut node);

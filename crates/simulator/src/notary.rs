@@ -18,6 +18,14 @@ impl Notary for NameNotary {
         checksum(signer, statement) == signature
     }
 
+    fn draw_key(&self) -> [u8; 16] {
+        u128::from(self.stamp(self.0.as_bytes(), b"key")).to_le_bytes()
+    }
+
+    fn stamp(&self, key: &[u8], statement: &[u8]) -> u64 {
+        checksum("stamp", &[key, statement].concat()).iter().fold(0, |all, &byte| all << 8 | u64::from(byte))
+    }
+
     fn introduction(&self) -> Bytes {
         self.sign(b"introduction")
     }

@@ -133,6 +133,21 @@ fn a_mass_delete_is_traced_to_its_role_however_it_is_sent() {
 }
 
 #[test]
+fn a_large_write_and_a_change_are_audited_once_before_they_commit() {
+    let cluster = start("[sites]\nA = 1\n");
+    let mut chief = log_in(&cluster, "A-1", "chief");
+    chief.check("INSERT INTO notes SELECT 'A', n, '' FROM generate_series(1, 4500) n", "INSERT 0 4500; idle");
+    let (both, neither) = (&["may commit", "committed"][..], &[][..]);
+    for (statement, expected) in [("SELECT tidy()", both), ("SELECT book(0)", neither), ("DROP USER clerk", both)] {
+        chief.query(statement).replies();
+        let log = log(&cluster, "A-1");
+        let lines = log.lines().filter(|line| line.contains(statement) && line.contains("user=\"chief\""));
+        let outcomes = lines.filter_map(|line| line.split_once("outcome=\"")?.1.split('"').next());
+        assert_eq!(Vec::from_iter(outcomes), expected, "{statement}");
+    }
+}
+
+#[test]
 fn statements_are_logged_as_the_cluster_the_role_and_the_session_ask() {
     let cluster = start("[sites]\nA = 1\n");
     let logged = |parts: &[&str]| check_line(&cluster, "A-1", &[&["tidemark::statement"], parts].concat());

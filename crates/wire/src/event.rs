@@ -14,7 +14,7 @@ use crate::message::Origin;
 use crate::promises::Fence;
 use crate::promises::Marks;
 use crate::schema::SchemaEvent;
-use crate::stream::{Item, ReseedChunk, StreamId, StreamNumber, Tenure, Update};
+use crate::stream::{Item, ReseedChunk, Stamp, StreamId, StreamKey, StreamNumber, Tenure, Update};
 use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -91,6 +91,8 @@ pub enum Event {
         /// When the packet was sent, if the site stands at the switch of a change that drops any of its copies.
         #[n(6)]
         sent: Option<(Term, Moment)>,
+        #[n(7)]
+        stamp: Option<Stamp>,
     },
     #[n(11)]
     Reseed {
@@ -143,6 +145,15 @@ pub enum Event {
     /// A leader takes office. It is in that leader's first entry.
     #[n(30)]
     Lead(#[n(0)] Tenure),
+    /// The site logs this once, as soon as format 11 is in force, if its nodes have certificates.
+    #[n(83)]
+    KeyStream {
+        #[n(0)]
+        key: StreamKey,
+        /// Whether it comes with [`Self::Found`], so that no disk has the stream without the key.
+        #[n(1)]
+        is_from_start: bool,
+    },
     /// What the leader goes by. It logs this once, as soon as format 11 is in force.
     #[n(61)]
     Conduct(#[n(0)] Box<Conduct>),

@@ -13,7 +13,7 @@ use crate::compare::CompareMessage;
 use crate::conduct::Conduct;
 use crate::detour::Detoured;
 use crate::schema::{ChangeNumber, SchemaMessage};
-use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber, Tenure};
+use crate::stream::{Packet, ReseedChunk, ReseedProgress, Stamp, StreamId, StreamNumber, Tenure};
 use crate::survey::SurveyMessage;
 use crate::traffic::{LaneChoice, Traffic};
 
@@ -221,6 +221,9 @@ pub struct Progress {
     /// Where the holder's furthest node or copy stands, if that is too far behind to count in `visible_through`.
     #[n(8)]
     pub straggler: Option<Tick>,
+    /// Of `accepted` and `tenure`.
+    #[n(9)]
+    pub stamp: Option<Stamp>,
 }
 
 /// One try at a request, as the log and the leader know it.

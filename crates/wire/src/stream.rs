@@ -49,6 +49,17 @@ impl StreamId {
 #[cbor(transparent)]
 pub struct Tenure(pub u64);
 
+/// A secret that never leaves its site, and that the site's old disks have too.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[cbor(transparent)]
+pub struct StreamKey(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
+
+/// What only a site with its [`StreamKey`] can make of a record's number and tenure. A holder shows it, to prove that the site
+/// once made that record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Stamp(pub u64);
+
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Record {
     #[n(0)]
@@ -217,6 +228,9 @@ pub struct Packet {
     /// In which the record `through` was made.
     #[n(9)]
     pub tenure: Option<Tenure>,
+    /// Of `through` and `tenure`.
+    #[n(10)]
+    pub stamp: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -279,6 +293,9 @@ pub struct ReseedEnd {
     /// Where the writer's change feeds stood there.
     #[n(5)]
     pub feeds: Vec<(Fragment, Sequence, FeedEnd)>,
+    /// Of `through`, with no tenure.
+    #[n(6)]
+    pub stamp: Option<Stamp>,
 }
 
 /// How many changes one sequence of one writer has made to a fragment up to some point, and where the last of them is.
@@ -546,6 +563,7 @@ mod tests {
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: vec![Item::Update(Update::whole(position, writes))],
                 end: Some(ReseedEnd {
+                    stamp: None,
                     through: StreamNumber(1),
                     position,
                     early_position: position,
@@ -575,6 +593,7 @@ mod tests {
         let is_taken = |sender, holders: &[SiteId]| {
             let packet = Packet {
                 tenure: None,
+                stamp: None,
                 writer: a,
                 stream_id: StreamId(0),
                 sent: Default::default(),

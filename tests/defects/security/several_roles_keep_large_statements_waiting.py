@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""A limit (docs/limits.md#several-roles-can-keep-large-statements-waiting): P8 and P64.
+"""Two roles whose endless loops hold memory, or seven that only compute, keep another terminal's large write waiting (P8, P64).
 
-Two roles whose endless loops hold memory, or seven that only compute, can keep another terminal's large write waiting until it times out.
-It then has no effect, small statements go on, and it commits once those roles are dropped.
+Correct: it commits while the loops go on. The script crashes unless the rest holds: a write that times out has no effect, small
+statements go on, and the write commits once those roles are dropped.
 """
 import threading, time
-from common import attempt, cluster, connect, not_staged, sql, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, verdict
 
 SCHEMA = """
 CREATE TABLE t (port text, id int, n int, PRIMARY KEY (port, id)); INSERT INTO t SELECT 'A', g, 0 FROM generate_series(1, 20000) g;
@@ -38,6 +38,6 @@ for roles, holds in (2, "DECLARE a text := repeat('x', 30000000); b text := a ||
             (founder, "SET tidemark.max_lag = 0; SELECT n, count(*) FROM t GROUP BY n ORDER BY n", [(-9, 1), (commits + 1, 20000)]),
         ]
         wrong += [f"beside {roles} roles {text} gave {got}" for who, text, expected in steps if (got := attempt(who, text)) != expected]
-if not wrong and not any(isinstance(tries[-1], str) for tries in outcomes.values()):
-    not_staged(f"the loops kept nothing waiting: {outcomes}")
-verdict(bool(wrong), "; ".join(wrong) or f"only time was lost: {outcomes}")
+if wrong:
+    failed("; ".join(wrong))
+verdict(any(isinstance(tries[-1], str) for tries in outcomes.values()), f"the other terminal's update: {outcomes}")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A node that has been taken over fills the memory of a site that holds its rows, with pieces of an update that it never commits.
 
-A holder must keep a writer's pieces until it hears what has become of them, and is not told how many an honest writer may have.
+A holder must keep a writer's pieces until it hears what has become of them. Correct: it takes no more than a writer with its own budget can have.
 """
 import contextlib, re, time, tomllib
 from common import not_staged, verdict

@@ -67,7 +67,8 @@ impl Leader {
         let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
         let is_due = is_due && !self.lacks_schema(chunk.schema);
         let must_drop = self.must_drop(host, &chunk.items) || !chunk.feed.is_empty() && self.takes_nothing(host);
-        if is_due && follows_on && is_genuine() && !must_drop {
+        let is_full = progress.chunk > 0 && self.has_no_room_for(source, crate::site::Carrier::Fill, &chunk.items);
+        if is_due && follows_on && is_genuine() && !must_drop && !is_full {
             let replacement = Box::new(self.set_aside(host, source, &mut chunk));
             self.pending.record(Event::Fill { source, chunk, replacement });
         }

@@ -69,6 +69,8 @@ pub(crate) struct Leader {
     clocks: Clocks,
     contacts: Contacts,
     recognition: Recognition,
+    /// Those that have been reported for staging too much here.
+    oversized_writers: std::cell::RefCell<std::collections::BTreeSet<SiteId>>,
     sender: Sender,
     scheduler: Scheduler,
     schema: SchemaAgreement,
@@ -99,6 +101,9 @@ impl Leader {
             // A site that joins learns the format from the control log.
             let format = (context.placement().spec().number == 0).then_some(tidemark_base::Format::ELEVEN);
             pending.record(Event::Found(stream_id, format));
+            if format.is_some() {
+                key_stream(&context, &mut pending, true);
+            }
         }
         let keeper = crate::site::choose_keeper(context.base_plan.placement.spec(), &context.base_plan.settings);
         // Amid a change, its next step names one.
@@ -123,6 +128,7 @@ impl Leader {
         Self {
             term,
             schema: SchemaAgreement::new(context.clone(), term, now, adopted),
+            oversized_writers: Default::default(),
             recognition: Recognition::new(context.clone(), now, &pending.frontier),
             pending,
             contacts: Contacts::new(context.clone(), term, now, state.frontier.clock(Lane::Early)),
@@ -343,7 +349,7 @@ impl Leader {
         let is_staging = self.with_scheduler(host, |scheduler, env| scheduler.stage(env, replica));
         let is_installing = self.installer.poll(replica, &mut self.pending, &self.context.tuning);
         self.review_lanes(host);
-        self.collect_garbage(now);
+        self.collect_garbage(now, &host.replica.state);
 
         let entry = self.pending.seal(now, host.entry_interval);
         let has_work = self.scheduler.has_work() && !host.is_congested && !self.recognition.is_waiting();
@@ -577,10 +583,13 @@ impl Leader {
         Some(target)
     }
 
-    fn collect_garbage(&mut self, now: Moment) {
+    fn collect_garbage(&mut self, now: Moment, state: &SiteState) {
         let (tuning, elapsed) = (&self.context.tuning, now.since(self.collected_at));
         if elapsed >= tuning.upkeep.window / 5 {
             self.collected_at = now;
+            if !state.outbox.has_key() && self.format() >= tidemark_base::Format::ELEVEN {
+                key_stream(&self.context, &mut self.pending, false);
+            }
             #[cfg(feature = "next-format")]
             if self.format() >= tidemark_base::Format::REHEARSAL {
                 self.pending.record(Event::Rehearse);
@@ -621,6 +630,13 @@ impl Leader {
 fn may_forget_us(context: &Context, ping: &Ping) -> bool {
     let change = |step: Option<Step>| step.map(|step| step.change);
     context.placement().is_joining(context.site) && change(ping.placement.step) < change(context.step())
+}
+
+/// Without certificates a key would keep nobody out, since anyone can pass for a member.
+fn key_stream(context: &Context, pending: &mut Pending, is_from_start: bool) {
+    if let Some((_, notary)) = &context.notary {
+        pending.record(Event::KeyStream { key: tidemark_wire::stream::StreamKey(notary.draw_key()), is_from_start });
+    }
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ pub(super) struct Pending {
     /// What has been written since this was last taken, while any long transaction must know.
     pub written: Option<Written>,
     context: Arc<Context>,
-    stages: Stages,
+    pub stages: Stages,
     next_fence: FenceId,
     /// Entries that filled up within one poll, and are waiting to be proposed.
     closed: VecDeque<Vec<Event>>,
@@ -214,7 +214,16 @@ impl Pending {
             // Pieces are missing only from a copy that a reseed has left unfinished, and that is known to be incomplete.
             rows.manifest.take_if(|it| self.stages.of(writer).all(|(stage, _)| stage != it.stage));
             let (items, marks) = (vec![Item::Update(rows)], Marks::default());
-            self.record(Event::Receive { writer, stream_id, items, through, marks, tenure: None, sent: None });
+            self.record(Event::Receive {
+                writer,
+                stream_id,
+                items,
+                through,
+                marks,
+                tenure: None,
+                stamp: None,
+                sent: None,
+            });
             self.cadence.note(Urgency::Protocol, self.is_in_flight());
         }
     }

@@ -15,6 +15,7 @@ use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, Rese
 use super::control::change::readiness::has_snapshot_after_fill;
 use super::{Host, Leader};
 use crate::Output;
+use crate::site::Carrier;
 
 impl Leader {
     pub fn handle_packet(&mut self, host: &mut Host, from: SiteId, mut packet: Packet) {
@@ -39,7 +40,8 @@ impl Leader {
         }
         let has_news =
             packet.through > inbox.received || packet.marks.raised_to(inbox.promises.marks) != inbox.promises.marks;
-        let is_too_much = self.must_drop(host, packet.records.iter().flat_map(|record| &record.items));
+        let items = || packet.records.iter().flat_map(|record| &record.items);
+        let is_too_much = self.must_drop(host, items()) || self.has_no_room_for(writer, Carrier::Stream, items());
         if !has_news || is_too_much || self.lacks_schema(packet.schema) || self.has_full_entry() {
             return;
         }
@@ -65,11 +67,11 @@ impl Leader {
                 self.scheduler.note_notice(&mut self.pending, writer, notice);
             }
         }
-        let Packet { stream_id, through, marks, tide, tenure, .. } = packet;
+        let Packet { stream_id, through, marks, tide, tenure, stamp, .. } = packet;
         self.clocks.tides.note_announcement(writer, marks.early, tide);
         self.contacts.note_received(writer, &items);
         let sent = is_dropping.then_some(packet.sent);
-        self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, sent });
+        self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent });
         self.scheduler.note_mark(writer);
     }
 
@@ -88,6 +90,7 @@ impl Leader {
             || !is_genuine
             || progress.base <= inbox.received
             || self.must_drop(host, &chunk.items)
+            || progress.chunk > 0 && self.has_no_room_for(writer, Carrier::Reseed(progress.base), &chunk.items)
             || self.lacks_schema(chunk.schema)
         {
             return;
@@ -133,6 +136,25 @@ impl Leader {
         let takes_no_pieces =
             host.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.sizes.uninstalled_bytes_max;
         items.into_iter().any(|item| takes_nothing || takes_no_pieces && matches!(item, Item::Piece { .. }))
+    }
+
+    /// Whether `items` have pieces, although `writer` has staged more here than it could with this node's memory.
+    pub(super) fn has_no_room_for<'a>(
+        &self,
+        writer: SiteId,
+        carrier: Carrier,
+        items: impl IntoIterator<Item = &'a Item>,
+    ) -> bool {
+        let is_full = items.into_iter().any(|item| matches!(item, Item::Piece { .. }))
+            && self.pending.stages.bytes(writer, carrier) > self.context.tuning.limits.staged_bytes_max();
+        if is_full && self.oversized_writers.borrow_mut().insert(writer) {
+            tracing::error!(
+                site = self.context.name(writer),
+                "another site's open transactions do not fit this node's memory, so its copies here stand still. Give \
+                 all nodes the same budget. If they have it, that site may have been taken over"
+            );
+        }
+        is_full
     }
 
     pub(super) fn takes_nothing(&self, host: &Host) -> bool {

@@ -210,6 +210,7 @@ mod tests {
                 writer,
                 stream_id: StreamId(1),
                 tenure: None,
+                stamp: None,
                 sent: None,
                 items,
                 through: StreamNumber(1),

@@ -320,13 +320,13 @@ impl Frontier {
                 let reached = self.own.late.values().map(|late| late.from).fold(self.early.tick, Tick::max);
                 Arc::make_mut(&mut self.changes).apply(event, reached);
             }
-            Event::Receive { writer, stream_id, items, through, marks, tenure, sent } => {
+            Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent } => {
                 for item in items {
                     self.receive(placement, (*writer, *through), item, grants);
                 }
                 let inbox = self.inboxes.get_mut(*writer);
                 inbox.stream_id = Some(*stream_id);
-                inbox.receive_through(*through, *tenure);
+                inbox.receive_through(*through, *tenure, *stamp);
                 let is_dropped = |fragment| placement.is_dropped_copy(self.site, fragment);
                 // A new leader may take a packet that has been overtaken. Rows may have been left out before it.
                 let is_overtaken = sent.is_some() && *sent < inbox.newest_packet;
@@ -588,7 +588,7 @@ impl Frontier {
         let mut current = end.promises.clone();
         Arc::make_mut(&mut current.fences).extend(inbox.reseed_fences.take().into_iter().flatten());
         inbox.reseed = None;
-        inbox.receive_through(end.through, None);
+        inbox.receive_through(end.through, None, end.stamp);
         inbox.reseed_ledger(&current, end.through);
         inbox.last_update = [end.early_position, end.position];
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
@@ -702,6 +702,7 @@ mod tests {
                 through: StreamNumber(1),
                 marks: Marks::default(),
                 tenure: None,
+                stamp: None,
                 sent: None,
             };
             let mut frontier = Frontier::new(site, placement.rank(site));
@@ -728,6 +729,7 @@ mod tests {
             frontier.advance(Tick(100), placement.rank(site));
             frontier.inboxes.get_mut(writer).promises.fences = Arc::new(fences);
             let end = ReseedEnd {
+                stamp: None,
                 through: StreamNumber(1),
                 position: at(200),
                 early_position: at(200),

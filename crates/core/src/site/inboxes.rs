@@ -11,7 +11,7 @@ use tidemark_base::{
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
-use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber, Tenure, Update};
+use tidemark_wire::stream::{ReseedProgress, Stamp, StreamId, StreamNumber, Tenure, Update};
 
 use super::ledger::Ledger;
 
@@ -63,6 +63,9 @@ pub(crate) struct Inbox {
     /// In which the record `received` was made, unless a reseed stood in for that.
     #[n(11)]
     pub tenure: Option<Tenure>,
+    /// Of `received` and `tenure`.
+    #[n(28)]
+    pub stamp: Option<Stamp>,
     #[cbor(n(15), default)]
     earlier_tenures: EarlierTenures,
     /// The last record that is known to have brought all that it had for the copies which a change drops here. The writer leaves
@@ -96,13 +99,13 @@ pub(crate) struct Inheritance {
 static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
 
 impl Inbox {
-    pub(super) fn receive_through(&mut self, through: StreamNumber, tenure: Option<Tenure>) {
+    pub(super) fn receive_through(&mut self, through: StreamNumber, tenure: Option<Tenure>, stamp: Option<Stamp>) {
         if through > self.received || through == self.received && self.tenure.is_none() {
             if let Some(ended) = self.tenure.filter(|&ended| Some(ended) != tenure) {
                 self.earlier_tenures.rotate_right(1);
                 self.earlier_tenures[0] = Some((ended.0, self.received.0));
             }
-            (self.received, self.tenure) = (through, tenure);
+            (self.received, self.tenure, self.stamp) = (through, tenure, stamp);
         }
     }
 

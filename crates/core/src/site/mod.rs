@@ -47,7 +47,7 @@ use self::placing::{Placing, is_emptied};
 pub(crate) use self::placing::{is_filling, is_purged, plans_numbered, starts_joining};
 pub(crate) use self::schema::SchemaState;
 use self::shelf::Shelf;
-pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
+pub(crate) use self::stages::{Carrier, PieceRecords, StageChange, Stages};
 use self::tails::Tails;
 use crate::codec::{decode, encode};
 use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
@@ -156,6 +156,7 @@ impl SiteState {
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
                 Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
                 Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
+                Event::KeyStream { key, is_from_start } => self.outbox.take_key(key, is_from_start),
                 Event::Conduct(conduct) => self.placing.conduct = Some(conduct),
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
                 Event::Found(..) => is_founded_now = true,

@@ -10,10 +10,12 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::GarbageCollection;
+use tidemark_wire::message::Progress;
 use tidemark_wire::promises::Marks;
-use tidemark_wire::stream::{Item, Notice, Record, StreamNumber, Tenure};
+use tidemark_wire::stream::{Item, Notice, Record, Stamp, StreamKey, StreamNumber, Tenure};
 
 use crate::codec::{decode, encode};
+use crate::context::Context;
 use crate::{DiskError, RecordWrite, Store};
 
 /// A holder that has been away for more elections than this is not checked for a fork.
@@ -34,6 +36,9 @@ pub(crate) struct Outbox {
     /// The latest tenures that made any records, each with the number of its first. The last may have made none yet.
     #[cbor(n(4), default)]
     tenures: VecDeque<(StreamNumber, Tenure)>,
+    /// With the first record that was made under it, or 0 if the site was founded with it.
+    #[n(5)]
+    key: Option<(StreamKey, StreamNumber)>,
 }
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -93,6 +98,30 @@ impl Outbox {
     /// In which the record `number` was made, if that is still known. Two streams that agree on this agree up to there.
     pub fn tenure_of(&self, number: StreamNumber) -> Option<Tenure> {
         self.tenures.iter().rfind(|(first, _)| *first <= number).map(|&(_, tenure)| tenure)
+    }
+
+    pub fn has_key(&self) -> bool {
+        self.key.is_some()
+    }
+
+    /// The first one stays.
+    pub fn take_key(&mut self, key: StreamKey, is_from_start: bool) {
+        self.key.get_or_insert((key, StreamNumber(if is_from_start { 0 } else { self.last.0 + 1 })));
+    }
+
+    pub fn stamp(&self, context: &Context, number: StreamNumber, tenure: Option<Tenure>) -> Option<Stamp> {
+        let ((key, _), (_, notary)) = self.key.as_ref().zip(context.notary.as_ref())?;
+        Some(Stamp(notary.stamp(&key.0, &encode(&(number, tenure)))))
+    }
+
+    /// Whether `holder` tells of a record that this site never made, on these disks or on later ones.
+    ///
+    /// A site that is back on disks from before its key draws another. So this is known only of a holder that has had a record
+    /// under the present one.
+    pub fn is_made_up(&self, context: &Context, holder: SiteId, progress: &Progress) -> bool {
+        let confirmed = self.holders.get(&holder).map(|it| it.confirmed).unwrap_or_default();
+        self.key.is_some_and(|(_, first)| first <= confirmed)
+            && self.stamp(context, progress.accepted, progress.tenure).is_some_and(|it| Some(it) != progress.stamp)
     }
 
     /// A deletion from this position on may yet have to be told to a holder by a reseed.

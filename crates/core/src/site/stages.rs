@@ -33,6 +33,9 @@ use crate::codec::{decode, encode};
 use crate::large_update::{FeedOrder, LargeUpdate};
 use crate::{DiskError, RecordWrite, Store};
 
+/// What a piece counts for at least, so that a bound on their size is also one on their number.
+const PIECE_BYTES_MIN: usize = 2 << 10;
+
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Stages {
     /// Those that came in a writer's stream, and this site's own.
@@ -76,7 +79,7 @@ struct Slot(u64);
 
 /// What has brought an item.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Carrier {
+pub(crate) enum Carrier {
     Stream,
     /// With its base.
     Reseed(StreamNumber),
@@ -121,6 +124,17 @@ impl Stages {
     /// The stages that the stream of `writer` has open.
     pub fn of(&self, writer: SiteId) -> impl Iterator<Item = (StageId, &Stage)> {
         self.streamed.get(&writer).into_iter().flatten().map(|(&id, stage)| (id, stage))
+    }
+
+    /// The size of the pieces that `carrier` has brought from `writer`.
+    pub fn bytes(&self, writer: SiteId, carrier: Carrier) -> usize {
+        let open = match carrier {
+            Carrier::Stream => self.streamed.get(&writer),
+            Carrier::Reseed(base) => self.reseeded.get(&writer).filter(|it| it.0 == base).map(|it| &it.1),
+            Carrier::Fill => self.filled.get(&writer),
+        };
+        let pieces = open.into_iter().flat_map(Open::values).flat_map(|stage| &stage.pieces);
+        pieces.map(|piece| piece.bytes().max(PIECE_BYTES_MIN)).sum()
     }
 
     /// `earlier` with the value that the fill from `source` has brought ahead of it.

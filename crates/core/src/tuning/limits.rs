@@ -42,6 +42,14 @@ pub struct Limits {
     pub shed_from: usize,
 }
 
+impl Limits {
+    /// More than a writer with these limits ever has staged. The pieces of one transaction come to a quarter of its memory at most,
+    /// and only two can overdraw the pool at once.
+    pub fn staged_bytes_max(&self) -> usize {
+        self.transaction_memory_max / 4 * 3 + self.memory_pool_bytes.write
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

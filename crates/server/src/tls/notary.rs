@@ -15,6 +15,7 @@ use crypto_box::aead::Aead;
 use crypto_box::{Nonce, PublicKey, SalsaBox, SecretKey};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
+use ring::hmac;
 use tidemark_base::{Tick, encoding};
 use tidemark_core::{Notary, Seal};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -93,6 +94,15 @@ impl Notary for CertificateNotary {
 
     fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> bool {
         self.check(signer, statement, signature, dated).is_some()
+    }
+
+    fn draw_key(&self) -> [u8; 16] {
+        random_bytes()
+    }
+
+    fn stamp(&self, key: &[u8], statement: &[u8]) -> u64 {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), statement);
+        u64::from_be_bytes(*tag.as_ref().first_chunk().expect("it has 32 bytes"))
     }
 
     fn introduction(&self) -> Bytes {

@@ -54,6 +54,14 @@ impl Notary for Certificates {
         self.current().notary.verify(signer, statement, signature, dated)
     }
 
+    fn draw_key(&self) -> [u8; 16] {
+        self.current().notary.draw_key()
+    }
+
+    fn stamp(&self, key: &[u8], statement: &[u8]) -> u64 {
+        self.current().notary.stamp(key, statement)
+    }
+
     fn introduction(&self) -> Bytes {
         self.current().notary.introduction()
     }

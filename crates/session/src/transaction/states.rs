@@ -705,7 +705,7 @@ impl Execution {
 
     /// Acts on the report of a run, from this node or from the leader.
     fn conclude(mut self, FinishedRun { report, mut receipt }: FinishedRun) -> State {
-        let Report { mut answers, end, last_values, unused_locks, guesses } = report;
+        let Report { mut answers, end, last_values, unused_locks, guesses, .. } = report;
         let transaction = &mut *self.transaction;
         let mut max_lag = transaction.demands.read.freshness.max_lag;
         if let End::Repeat(_, Some(lag_micros)) = end {

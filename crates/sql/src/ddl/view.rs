@@ -68,6 +68,9 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
         let uses = compile_view(&user, catalog.access)?.uses;
         catalog.put_view(View { uses, ..user })?;
     }
+    if old.is_some() {
+        super::grant::note_write_grants(catalog)?;
+    }
     Ok(())
 }
 

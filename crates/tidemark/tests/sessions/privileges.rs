@@ -206,6 +206,21 @@ fn a_definer_function_that_only_reads_makes_no_writer_of_its_grantees() {
 }
 
 #[test]
+fn the_grantees_of_a_definer_function_follow_a_view_that_it_reads() {
+    let (cluster, mut wire, _) = start();
+    let schema = "CREATE SEQUENCE s; CREATE ROLE tills; CREATE VIEW v AS SELECT 10::bigint AS n;
+        CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('s')$$;
+        CREATE FUNCTION f() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS 'SELECT n FROM v';
+        GRANT EXECUTE ON FUNCTION f TO tills";
+    cluster.try_sql("A", schema).unwrap();
+    let mut till = log_in_as(&cluster, "A", "till", "tills");
+    wire.check("CREATE OR REPLACE VIEW v AS SELECT draw() AS n", "CREATE VIEW; idle");
+    assert_eq!(till.value("SELECT f()"), "1");
+    wire.check("CREATE OR REPLACE VIEW v AS SELECT 10::bigint AS n", "CREATE VIEW; idle");
+    assert!(till.query("SELECT nextval('s')").replies().contains("!42501"));
+}
+
+#[test]
 fn no_function_empties_another_table_than_its_role_would_mean() {
     let (cluster, mut wire, _) = start();
     let mut alice = log_in_as(&cluster, "A", "alice", "tidemark_writer");

@@ -241,6 +241,7 @@ impl Contact {
             gap: for_leader(self.gap),
             relayed: for_leader(self.relayed),
             tenure: pending.inbox(site).tenure,
+            stamp: pending.inbox(site).stamp,
             straggler: sight.straggler,
         };
         let doubt = heard.at.since(host.majority_at);

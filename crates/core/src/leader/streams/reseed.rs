@@ -208,6 +208,7 @@ impl Pass {
             }
             let end = ReseedEnd {
                 through: self.followed,
+                stamp: state.outbox.stamp(context, self.followed, None),
                 position: state.frontier.present(),
                 early_position: state.frontier.position(Lane::Early),
                 promises,

@@ -39,14 +39,16 @@ pub(in crate::leader) struct Sender {
     recent: Recent,
     /// A holder that has records that this site lacks, and the first entry proposed since it said so.
     doubt: Option<(SiteId, Option<LogIndex>)>,
+    /// The sites that have been reported for making such records up.
+    liars: BTreeSet<SiteId>,
     /// The next tide, to announce.
     tide: Tick,
 }
 
 impl Sender {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        let (cursors, due, milestone, recent) = Default::default();
-        Self { context, term, cursors, due, milestone, recent, doubt: None, tide: Tick(0) }
+        let (cursors, due, milestone, recent, liars) = Default::default();
+        Self { context, term, cursors, due, milestone, recent, doubt: None, liars, tide: Tick(0) }
     }
 
     /// Takes in the committed `marks`.
@@ -106,8 +108,16 @@ impl Sender {
         // The site may have made as many records again before it hears from the holder.
         let is_forked = progress.accepted <= outbox.last
             && progress.tenure.zip(outbox.tenure_of(progress.accepted)).is_some_and(|(theirs, ours)| theirs != ours);
-        if progress.confirmed > outbox.last || is_forked {
-            self.doubt.get_or_insert((holder, None));
+        if progress.confirmed.min(progress.accepted) > outbox.last || is_forked {
+            if !outbox.is_made_up(&self.context, holder, progress) {
+                self.doubt.get_or_insert((holder, None));
+            } else if self.liars.insert(holder) {
+                let site = self.context.name(holder);
+                tracing::error!(
+                    site,
+                    "another site claims records that this one never made; it may have been taken over"
+                );
+            }
         }
         if is_forked || progress.accepted > outbox.last || progress.confirmed > progress.accepted {
             return;
@@ -276,6 +286,7 @@ impl Sender {
             packet.marks = state.frontier.own.marks;
         }
         packet.tenure = state.outbox.tenure_of(packet.through);
+        packet.stamp = state.outbox.stamp(&self.context, packet.through, packet.tenure);
         let bytes = packet.records.iter().map(Record::bytes).sum();
         for site in holders {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
@@ -297,6 +308,7 @@ impl Sender {
             tide: self.tide,
             schema: host.replica.state.frontier.changes.adopted,
             tenure: None,
+            stamp: None,
         })
     }
 }

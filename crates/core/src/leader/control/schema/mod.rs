@@ -110,6 +110,7 @@ impl SchemaAgreement {
                     through,
                     marks,
                     tenure: None,
+                    stamp: None,
                     sent: None,
                 });
             }

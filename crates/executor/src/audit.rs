@@ -1,0 +1,78 @@
+//! What the leader tells the audit log before a transaction commits. The client's node says how it ended, but may die first.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, PoisonError};
+
+use crate::{Guard, Input, Program, Report, Statement};
+
+/// A transaction that writes this many rows is audited.
+const LARGE_WRITE_ROWS: u64 = 1000;
+const REMEMBERED_MAX: usize = 64;
+
+/// Is told of a statement, and if that is a large write, of the rows that its transaction has written by then.
+pub type Auditor = fn(user: &str, process_id: u32, &Statement, Option<u64>);
+
+pub(crate) struct Audit {
+    auditor: Auditor,
+    founder: String,
+    /// The seeds of the latest transactions, with their numbers of calls. Each may run several times.
+    told: Mutex<VecDeque<(u64, usize)>>,
+}
+
+/// What a run has written so far.
+#[derive(Default)]
+pub(crate) struct Written {
+    pub has_rows: bool,
+    rows: u64,
+    /// See [`Report::large_writes`].
+    pub large: Vec<(usize, u64)>,
+}
+
+/// Whether a statement's `rows` have taken its transaction past another thousand.
+pub fn is_large_write(rows: u64, rows_in_transaction: u64) -> bool {
+    rows > rows_in_transaction % LARGE_WRITE_ROWS
+}
+
+impl Written {
+    pub fn note(&mut self, call: usize, guard: &Guard) {
+        self.has_rows |= guard.has_written_rows;
+        self.rows += guard.rows_written;
+        if is_large_write(guard.rows_written, self.rows) {
+            self.large.push((call, self.rows));
+        }
+    }
+}
+
+impl Audit {
+    pub fn new(auditor: Auditor, founder: &str) -> Self {
+        Self { auditor, founder: founder.to_owned(), told: Mutex::default() }
+    }
+
+    /// `report` is of a run that may commit.
+    pub fn note(&self, program: &Program, report: &Report) {
+        let mut is_new = None;
+        for (index, call) in program.calls.iter().enumerate() {
+            let place = report.large_writes.binary_search_by_key(&index, |&(call, _)| call);
+            let rows = place.ok().map(|place| report.large_writes[place].1);
+            let is_sent = matches!(call.input, Input::Parameters(_) | Input::Copy(_));
+            if is_sent
+                && (rows.is_some() || call.statement.changes_schema())
+                && *is_new.get_or_insert_with(|| self.remember(program))
+            {
+                let user = program.identity.as_ref().map_or(&self.founder, |identity| &identity.name);
+                (self.auditor)(user, program.process_id, &call.statement, rows);
+            }
+        }
+    }
+
+    fn remember(&self, program: &Program) -> bool {
+        let mut told = self.told.lock().unwrap_or_else(PoisonError::into_inner);
+        let id = (program.seed, program.calls.len());
+        let is_new = !told.contains(&id);
+        if is_new {
+            told.truncate(REMEMBERED_MAX - 1);
+            told.push_front(id);
+        }
+        is_new
+    }
+}
