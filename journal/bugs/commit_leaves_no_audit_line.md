@@ -8,4 +8,4 @@
 
 **Cost.** One more line for each audited statement. It lacks the origin, which a program does not carry. The commit path gains a look at each statement's first word.
 
-**Test.** `a_large_write_and_a_change_are_audited_once_before_they_commit` in `crates/tidemark/tests/statements.rs`.
+**Test.** `a_large_write_and_a_change_are_audited_once_before_they_commit` in `crates/tidemark/tests/statements.rs`. By hand, a node that was killed while its answer waited for a holder left no line before the fix, and one after.

@@ -20,4 +20,4 @@ A site that goes back to disks from before its key draws another, and would take
 In an upgraded or restored cluster, and at a site that has joined, a site that has never confirmed a record under the key is still believed. A lying relay can spoil a stamp, which hides a return to old disks until the next packet.
 [Another lie](lying_node_stops_new_leader.md) still stops a new leader.
 
-**Test.** `tests/defects/security/lying_node_stops_other_sites.py`. It also shows real stamps for other records, and checks that the site still stops on an old disk.
+**Test.** `tests/defects/security/lying_node_stops_other_sites.py`. It also shows real stamps for other records, and checks that the site still stops on an old disk. By hand, a cluster that was upgraded from d253b174 ignored the lies, and stopped on a disk from before its key. No test goes back to old disks just after a reseed.

@@ -12,4 +12,4 @@ An earlier design wanted the bound in the plan, so that budgets could differ. Bu
 **Cost.** A writer with a far larger budget than its holder's can now stop that holder's copies, where it used to take the holder past its budget. That takes over 320 MiB of open transactions, and lasts until the holder has a larger budget or is reseeded. The log says so.
 The bound is for each writer, and [on a small node](small_node_passes_its_budget.md) it is above the budget. Fences and intents from a liar have not been bounded.
 
-**Test.** `tests/defects/security/uncommitted_pieces_fill_memory.py`, with its limit unchanged.
+**Test.** `tests/defects/security/uncommitted_pieces_fill_memory.py`, with its limit unchanged. By hand, two sites on 128 MiB each took eight transactions of 60 MB at once, and neither met the bound.
