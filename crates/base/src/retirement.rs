@@ -2,6 +2,8 @@
 //!
 //! The next change follows from the plan in force and from what the survivors have, so any admin site can work it out.
 
+use std::collections::BTreeMap;
+
 use minicbor::{Decode, Encode};
 
 use crate::{Heirs, Placement, PlacementSpec, Plan, Remains};
@@ -48,7 +50,16 @@ pub struct RetirementRequest {
     /// acceptance to the stocking. A gathering is followed by its acceptance only if no row is incomplete, and the last
     /// plan was made for the copies that the heir then gets.
     pub has_sequel: bool,
+    /// With `Seal`.
+    pub warrants: Option<Warrants>,
 }
+
+/// The operator's signature on the removal of a lost site, which that site can check if it turns up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Warrant(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 64]);
+
+/// By the site's name.
+pub type Warrants = BTreeMap<String, Warrant>;
 
 impl Retirement {
     pub fn of(site: &str, heir: &str, last: Plan) -> Self {

@@ -151,6 +151,8 @@ impl Consensus {
             self.send_hello(now, member, Some((envelope.from, hello.sent)));
             return None;
         }
+        // It may save writes again, so no later census can do without it.
+        self.config.lost_members.retain(|&lost| lost != member);
         if is_kin {
             self.recovery.learn_from(report.state);
         }

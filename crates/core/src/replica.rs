@@ -98,7 +98,7 @@ impl Replica {
             self.context = self.state.placing.with_conduct(self.context.clone());
         }
         if !cleared.is_empty() {
-            self.view.readers.note_purged(cleared);
+            self.view.readers.note_purged(cleared, |_| true);
             self.save_if_past(id.index, batch);
         }
         if saves {
@@ -114,7 +114,8 @@ impl Replica {
         self.state.placing.conduct = keeps_conduct.then(|| Box::new(Conduct::of(&next.plan)));
         let next = self.state.placing.with_conduct(next);
         let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
-        self.view.readers.note_purged(purged);
+        let is_replaced = |it| next.placement().is_left_by_lost_site(it) && next.holding(it).is_some();
+        self.view.readers.note_purged(purged, is_replaced);
         // A node that gets a snapshot of this store serves while it replays the log from the saved state. That state must not be
         // from before the step, or it would count on copies whose rows the step has removed.
         self.save_if_past(id.index, batch);
@@ -206,8 +207,8 @@ mod tests {
     use std::time::Duration;
 
     use bytes::Bytes;
-    use tidemark_base::{Fragment, Moment, Placement, PlacementSpec, PlanSpec, Stage, TableId, Tick};
-    use tidemark_wire::change::{Change, ChangeId, Step};
+    use tidemark_base::{Fragment, Moment, Placement, PlacementSpec, PlanSpec, SiteId, Stage, Stop, TableId, Tick};
+    use tidemark_wire::change::{Change, ChangeId, FillChunk, Replacement, Step};
     use tidemark_wire::event::GarbageCollection;
 
     use super::*;
@@ -239,6 +240,7 @@ mod tests {
             let berths = Fragment { table, owner: old.owner_of(old.site_named("B").unwrap()) };
             let (first, store) = (context_at("A", old), Arc::<MemoryStore>::default());
             let change = Arc::new(Change {
+                warrants: None,
                 old: PlanSpec::of(&first.plan),
                 new: PlanSpec::of(&plan_of(new)),
                 sequel: None,
@@ -291,6 +293,34 @@ mod tests {
         assert!(is_held(&member) && member.has_row());
         member.adopt(1, Stage::Settled);
         assert!(!member.has_row() && !is_held(&member));
+    }
+
+    /// A node whose store hangs goes on reading from such a view.
+    #[test]
+    fn an_earlier_view_calls_a_replaced_copy_withheld_and_only_a_dropped_one_not_held() {
+        let mut member = Member::new(true);
+        let (view, berths, source) = (member.replica.view.clone(), member.berths, SiteId(member.berths.owner.0));
+        let chunk = FillChunk {
+            change: ChangeId { number: 1, coordinator: source },
+            progress: tidemark_wire::stream::ReseedProgress {
+                term: Default::default(),
+                base: Default::default(),
+                chunk: Default::default(),
+            },
+            items: Vec::new(),
+            end: None,
+            schema: Default::default(),
+            feed: Vec::new(),
+            is_feed_due: false,
+            refill_in: None,
+            is_missed: false,
+        };
+        let replacement = Box::new(Replacement { shelved: Vec::new(), cleared: vec![berths] });
+        assert!(view.refusal_if_lost(berths).is_none());
+        member.apply(Event::Fill { source, chunk, replacement });
+        assert!(matches!(view.refusal_if_lost(berths), Some(Stop::Withheld(_))));
+        member.adopt(1, Stage::Settled);
+        assert!(matches!(view.refusal_if_lost(berths), Some(Stop::NotHeld(_))));
     }
 
     /// An older member would drop it, and the two would then go by different settings.

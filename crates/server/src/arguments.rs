@@ -80,7 +80,7 @@ pub struct NodeArguments {
     pub inject_faults: Option<PathBuf>,
 
     /// A node of this site that is gone for good, so that a restart of the site need not wait for it. Writes that
-    /// only it and the other lost nodes had saved are lost
+    /// only it and the other lost nodes had saved are lost. It has no effect once that node has been heard again
     #[arg(long = "lost-member", value_name = "NODE")]
     pub lost_members: Vec<String>,
 

@@ -10,6 +10,7 @@ use crate::core_share::Neighbourhood;
 use crate::directory::Directory;
 use crate::keyring::Keyring;
 use crate::listeners::{UNENCRYPTED, is_loopback};
+use crate::lost_members::LostMembers;
 use crate::memory::MemoryBudget;
 use crate::{Certificates, NodeArguments, NodeSecrets};
 
@@ -23,7 +24,7 @@ pub struct Config {
     pub secrets: Arc<Keyring>,
     pub memory: MemoryBudget,
     pub tls: Option<Arc<Certificates>>,
-    pub lost_members: Vec<u8>,
+    pub lost_members: LostMembers,
 }
 
 impl Config {
@@ -46,7 +47,7 @@ impl Config {
         for name in &arguments.lost_members {
             let lost = named(name)?;
             ensure!(lost.site == node.site && lost != node, "--lost-member {name} must be another node of this site");
-            lost_members.push(lost.member);
+            lost_members.push(lost);
         }
         if let Some(Site { name, .. }) = cluster.sites.iter().find(|site| matches!(site.nodes, Nodes::Count(_))) {
             bail!("{path}: site {name} gives a number of nodes; list their addresses instead, or use `tidemark up`");
@@ -63,7 +64,7 @@ impl Config {
             secrets,
             memory,
             tls: tls.transpose()?,
-            lost_members,
+            lost_members: LostMembers::new(&arguments.data_dir, placement, node, &lost_members),
             plan,
         })
     }
@@ -138,7 +139,7 @@ impl Config {
             secrets: Keyring::new(Default::default(), secrets).into(),
             memory: MemoryBudget::from_mib(1024),
             tls: None,
-            lost_members: Vec::new(),
+            lost_members: LostMembers::default(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tidemark_base::{Address, Format, Formats, NodeId, Plan, PlanSpec, SiteId};
+use tidemark_base::{Address, Format, Formats, NodeId, Plan, PlanSpec, SiteId, Warrant, Warrants};
 
 pub struct Directory {
     node: NodeId,
@@ -24,6 +24,7 @@ struct Known {
     announced: BTreeMap<NodeId, (u32, Address)>,
     /// The sites that have said that this one has been removed.
     tellers: BTreeSet<SiteId>,
+    warrants: Warrants,
 }
 
 #[derive(Clone)]
@@ -43,6 +44,7 @@ impl Directory {
             number: 0,
             announced: BTreeMap::new(),
             tellers: BTreeSet::new(),
+            warrants: Warrants::new(),
         });
         let directory = Self { node, configured, known };
         directory.follow(&directory.configured, None);
@@ -97,7 +99,18 @@ impl Directory {
         placement.owners().map(|owner| SiteId(owner.0)).filter(|&site| placement.is_removed(site)).collect()
     }
 
-    /// Notes that `teller` says that this site has been removed. An admin site's word is enough. The only admin site can be retired
+    pub fn keep_warrants(&self, warrants: &Warrants) {
+        self.known.write().warrants.clone_from(warrants);
+    }
+
+    /// `site` must be among the [removed ones](Self::removed_sites).
+    pub fn warrant_for(&self, site: SiteId) -> Option<Warrant> {
+        let known = self.known.read();
+        known.warrants.get(known.plan.placement.site_name(site)).copied()
+    }
+
+    /// Notes that `teller` says that this site has been removed, and shows no warrant.
+    /// An admin site's word is enough. The only admin site can be retired
     /// only by one that it does not know as such, so it takes the word of most of the cluster's sites. No single one is that.
     pub fn believes_removal(&self, teller: SiteId) -> bool {
         let (plan, own, mut known) = (self.plan(), self.node.site, self.known.write());

@@ -191,6 +191,7 @@ impl Driver {
             return;
         }
         self.plan = Some(plan.clone());
+        self.services.directory.keep_warrants(self.node.warrants());
         self.services.directory.follow(plan, self.node.plan_aimed_at());
         self.services.network.follow(plan);
         self.services.injector.follow_directory();

@@ -35,6 +35,7 @@ mod lifetime;
 mod limited_port;
 mod listeners;
 mod load;
+mod lost_members;
 mod mailbox;
 mod memory;
 mod peer;
@@ -49,6 +50,7 @@ mod scrub;
 mod secrets;
 mod start;
 mod tls;
+mod warrant;
 
 pub use admin::{Activity, AdminClient, AdminRefusal, DiskStatus, HotRow, NodeStatus, PeerStatus, Plans, ScrubStatus};
 pub use arguments::{LogFormat, NodeArguments};

@@ -7,7 +7,7 @@
 use std::fmt;
 use std::path::Path;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use ring::digest;
 use ring::rand::{SecureRandom, SystemRandom};
 use serde::de::DeserializeOwned;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tidemark_sql::Verifier;
 
-use crate::private_files;
+use crate::{private_files, warrant};
 
 /// Kept as TOML, readable by its owner alone.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,10 @@ pub struct NodeSecrets {
     pub(crate) admin_token_sha256: TokenDigest,
     pub(crate) fault_token_sha256: Option<TokenDigest>,
     pub(crate) placement_token_sha256: Option<TokenDigest>,
+    /// The public keys that check [warrants](warrant). They have a file of their own beside this one, since the last release
+    /// refuses a field that it does not know.
+    #[serde(skip)]
+    pub(crate) warrant_keys: Vec<Vec<u8>>,
     /// The step that a rotation of the secrets has reached, if one is under way.
     pub(crate) rotation: Option<String>,
     /// Those that it takes beside the above, and never presents. They are the next ones, or the last.
@@ -59,6 +63,7 @@ pub struct TokenDigest(String);
 
 /// An eavesdropper can test guesses of the node secret at leisure, so it must not be short.
 const TOKEN_LENGTH_MIN: usize = 16;
+const WARRANT_KEYS_EXTENSION: &str = "pub";
 
 impl Secrets {
     /// Fresh secrets, all safe to put in a URL.
@@ -122,6 +127,9 @@ impl Secrets {
             admin_token_sha256: TokenDigest::of(admin_token.as_bytes()),
             fault_token_sha256: if_given(fault_token),
             placement_token_sha256: if_given(placement_token),
+            warrant_keys: Vec::from_iter(
+                (!placement_token.is_empty()).then(|| warrant::public_key(placement_token.as_bytes())),
+            ),
             rotation: None,
             also_accepted: None,
         }
@@ -133,7 +141,7 @@ impl NodeSecrets {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let secrets = match read_toml::<toml::Table>(path)?.contains_key("client_password") {
             true => Secrets::load(path)?.for_node(),
-            false => read_toml(path)?,
+            false => Self { warrant_keys: read_warrant_keys(path)?, ..read_toml(path)? },
         };
         let shown = path.display();
         ensure!(
@@ -152,8 +160,10 @@ impl NodeSecrets {
         [self].into_iter().chain(self.also_accepted.as_deref())
     }
 
-    /// Writes a file with mode 0600, in place of any that is there.
+    /// Writes its files with mode 0600, in place of any that are there.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let lines = self.accepted().flat_map(|it| &it.warrant_keys).map(|key| hex::encode(key) + "\n");
+        private_files::replace(&path.with_extension(WARRANT_KEYS_EXTENSION), &String::from_iter(lines))?;
         private_files::replace(path, &toml::to_string(self)?)
     }
 }
@@ -166,6 +176,17 @@ impl TokenDigest {
     pub fn matches(&self, token: &[u8]) -> bool {
         Self::of(token).0.as_bytes().ct_eq(self.0.as_bytes()).into()
     }
+}
+
+/// A folder that an earlier release has deployed has none.
+fn read_warrant_keys(secrets: &Path) -> anyhow::Result<Vec<Vec<u8>>> {
+    let path = secrets.with_extension(WARRANT_KEYS_EXTENSION);
+    if !path.exists() {
+        return Ok(Vec::new());
+    }
+    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let keys: Result<_, _> = text.split_whitespace().map(hex::decode).collect();
+    keys.with_context(|| format!("{} is not as `tidemark deploy` wrote it", path.display()))
 }
 
 fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {

@@ -134,7 +134,7 @@ impl Parts {
         helm.start(Driver::new(node, services))?;
 
         let admin = Admin {
-            secrets: config.secrets.clone(),
+            config: config.clone(),
             may_leave_loopback: config.tls.is_some() || arguments.allow_unencrypted_network,
             tls: config.tls.clone(),
             mailbox: mailbox.clone(),
@@ -197,7 +197,7 @@ impl Parts {
             tuning: tuning(&self.arguments, &self.config),
             seed: u64::from_ne_bytes(random_bytes()),
             notary: self.config.tls.clone().map(|certificates| certificates as _),
-            lost_members: self.config.lost_members.clone(),
+            lost_members: self.config.lost_members.review(),
             accepted_loss: self.arguments.accept_loss.map(Term),
             executor,
             store: self.disk.watch(folder.store()),

@@ -245,13 +245,15 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
         }
         Stop::Withheld(fragment) => {
             let message = format!("{} may be incomplete, because a site that wrote them has been lost", rows(fragment));
-            SqlError::new(sqlstate::COPY_TOO_STALE, message).with_hint(match placement.is_sealed(*fragment) {
-                true => "`tidemark retire` is gathering them from their copies. Try again when it has finished.",
-                false if placement.is_withheld_by_restore(*fragment) => {
-                    "Only read-only transactions may use them, until `tidemark restore --accept` has been run."
-                }
-                false => "Only read-only transactions may use them, until `tidemark retire --accept` has been run.",
-            })
+            SqlError::new(sqlstate::COPY_TOO_STALE, message).with_hint(
+                match placement.withheld(*fragment) != Some(tidemark_base::Withheld::Unaccepted) {
+                    true => "`tidemark retire` is gathering them from their copies. Try again when it has finished.",
+                    false if placement.is_withheld_by_restore(*fragment) => {
+                        "Only read-only transactions may use them, until `tidemark restore --accept` has been run."
+                    }
+                    false => "Only read-only transactions may use them, until `tidemark retire --accept` has been run.",
+                },
+            )
         }
         Stop::NotOwned(fragment) if fragment.is_schema() => {
             let message = format!("permission denied: the schema and roles may not be changed from site {here}");

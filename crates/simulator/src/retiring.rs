@@ -320,7 +320,7 @@ impl Simulation {
         let spec = PlacementSpec { number, ..retirement.last.placement.spec().clone() };
         retirement.last.placement = Placement::new(spec);
         if let Some(leader) = self.leader(site) {
-            let request = Arc::new(RetirementRequest { retirement, step, has_sequel });
+            let request = Arc::new(RetirementRequest { retirement, step, has_sequel, warrants: None });
             self.assign(leader, Duration::ZERO, Task::Input(Input::Retire(request)));
         }
         number

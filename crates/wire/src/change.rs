@@ -37,6 +37,9 @@ pub struct Change {
     /// The one in force, for a site that joins. No decree names the format in which a cluster has begun.
     #[n(3)]
     pub format: Option<tidemark_base::Format>,
+    /// For the lost sites that it removes. Since format 11.
+    #[n(4)]
+    pub warrants: Option<tidemark_base::Warrants>,
 }
 
 /// One stage of one change. Later steps are greater.

@@ -66,7 +66,7 @@ impl Responder {
         // A pin keeps neither dropped tables nor expired request ids, so these may have gone while the job was reading.
         let fragment = task.question.fragment();
         let answer = match answer? {
-            _ if view.has_lost(fragment) => Answer::Unavailable,
+            _ if view.refusal_if_lost(fragment).is_some() => Answer::Unavailable,
             // The asker has been removed while its question waited, and writes have gone on without its fences.
             _ if !node.context().placement().has_site(task.asker.site) => Answer::Unavailable,
             // Notes arrive after their positions have passed, and soon cease to matter.

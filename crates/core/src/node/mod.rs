@@ -257,6 +257,10 @@ impl Node {
         self.context.change.as_ref().map(|(change, _)| &change.new)
     }
 
+    pub fn warrants(&self) -> &tidemark_base::Warrants {
+        &self.replica.state.frontier.changes.course.warrants
+    }
+
     /// What the changes with this number that the site has learned of were to lead to. It reads the store.
     pub fn plans_numbered(&self, number: u32) -> Result<Vec<PlanSpec>, DiskError> {
         crate::site::plans_numbered(&*self.replica.view.store, self.context.placement(), number)

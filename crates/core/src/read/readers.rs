@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidemark_base::{Fragment, Position};
+use tidemark_base::{Fragment, Position, Stop};
 
 use crate::Retention;
 
@@ -23,8 +23,8 @@ struct State {
     /// The newest that the store may have been told of, without the open pins.
     retention: Retention,
     open: BTreeMap<Position, usize>,
-    /// The copies whose rows have been removed, each with the last purge that did so.
-    purged: BTreeMap<Fragment, u64>,
+    /// The copies whose rows have been removed, each with the last purge that did so, and whether they were being replaced.
+    purged: BTreeMap<Fragment, (u64, bool)>,
 }
 
 /// Keeps the snapshot at one position until it is dropped.
@@ -53,14 +53,19 @@ impl Readers {
     }
 
     /// Takes note that these are about to be removed. No pin keeps them.
-    pub fn note_purged(&self, fragments: Vec<Fragment>) {
+    pub fn note_purged(&self, fragments: Vec<Fragment>, is_replaced: impl Fn(Fragment) -> bool) {
         let (mut state, purge) = (self.lock(), self.purges() + 1);
-        state.purged.extend(fragments.into_iter().map(|fragment| (fragment, purge)));
+        state.purged.extend(fragments.into_iter().map(|fragment| (fragment, (purge, is_replaced(fragment)))));
         self.purges.store(purge, Ordering::SeqCst);
     }
 
-    pub fn is_purged_since(&self, purges: u64, fragment: Fragment) -> bool {
-        self.purges() > purges && self.lock().purged.get(&fragment).is_some_and(|&purge| purge > purges)
+    /// What stops a reader whose view was made after so many `purges`, if `fragment` has been removed since.
+    pub fn refusal_since(&self, purges: u64, fragment: Fragment) -> Option<Stop> {
+        if self.purges() <= purges {
+            return None;
+        }
+        let &(_, is_replaced) = self.lock().purged.get(&fragment).filter(|(purge, _)| *purge > purges)?;
+        Some(if is_replaced { Stop::Withheld(fragment) } else { Stop::NotHeld(fragment) })
     }
 
     /// `None` if it is too late.

@@ -116,8 +116,8 @@ impl View {
 
     /// Whether the site has given up its copy of `fragment` since this view was made, so that the store may have lost the
     /// rows. It must be asked after they have been read.
-    pub(crate) fn has_lost(&self, fragment: Fragment) -> bool {
-        self.readers.is_purged_since(self.purges, fragment)
+    pub(crate) fn refusal_if_lost(&self, fragment: Fragment) -> Option<tidemark_base::Stop> {
+        self.readers.refusal_since(self.purges, fragment)
     }
 
     /// How far the reads on this view see. One that joins several sites' rows goes back

@@ -99,8 +99,8 @@ impl<'a> Run<'a> {
         context.holding(fragment).filter(|holding| holding.is_writable() && is_allowed).ok_or(Stop::NotOwned(fragment))
     }
 
-    /// A long reader's view may be from before a change of placement that has dropped the copy.
+    /// A long reader's view may be from before a change of placement that has dropped or replaced the copy.
     pub(super) fn check_still_held(&self, fragment: Fragment) -> Result<(), Stop> {
-        if self.view.has_lost(fragment) { Err(Stop::NotHeld(fragment)) } else { Ok(()) }
+        self.view.refusal_if_lost(fragment).map_or(Ok(()), Err)
     }
 }

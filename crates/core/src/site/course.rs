@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Format, Placement, PlanSpec, SiteId, Stage};
+use tidemark_base::{Format, Placement, PlanSpec, SiteId, Stage, Warrants};
 use tidemark_wire::change::{Change, Decree, Step};
 
 #[derive(Clone, Debug, Default)]
@@ -20,6 +20,8 @@ pub(crate) struct Course {
     pub format: Format,
     /// The last that a decree of its own has named.
     decreed: Format,
+    /// Of all the sites that have been removed with one.
+    pub warrants: Warrants,
 }
 
 impl Course {
@@ -94,6 +96,7 @@ impl Course {
         }
         if let Decree::Step(_, Some(change)) = decree {
             self.format = self.format.max(change.format.unwrap_or_default());
+            self.warrants.extend(change.warrants.clone().unwrap_or_default());
         }
         let known = self.last().map(|(_, change)| change.clone());
         let must_be_taken = |(step, change): &(Step, Arc<Change>)| {

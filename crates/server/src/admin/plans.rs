@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Heirs, LayoutId, Plan, PlanSpec, Retirement, RetirementRequest, RetirementStep, encoding};
@@ -13,9 +13,10 @@ use tokio::sync::oneshot;
 
 use super::Admin;
 use super::monitor::read_catalog;
-use super::routes::Rejection;
+use super::routes::{Rejection, token_in};
 use crate::config::check_peers_are_local;
 use crate::mailbox::Event;
+use crate::warrant;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Plans {
@@ -52,11 +53,16 @@ pub async fn begin_change(State(admin): State<Arc<Admin>>, body: Bytes) -> Resul
 }
 
 /// The same for the next change of a retirement.
-pub async fn retire(State(admin): State<Arc<Admin>>, body: Bytes) -> Result<StatusCode, Rejection> {
+pub async fn retire(State(admin): State<Arc<Admin>>, headers: HeaderMap, body: Bytes) -> Result<StatusCode, Rejection> {
     let (last, heirs, step, has_sequel) = encoding::decode::<(PlanSpec, Heirs, RetirementStep, bool)>(&body)
         .map_err(|_| (StatusCode::BAD_REQUEST, "that is not a retirement\n".to_owned()))?;
     let retirement = Retirement { heirs, last: checked(&admin, Some(last))? };
-    admin.mailbox.post(Event::Input(Input::Retire(Arc::new(RetirementRequest { retirement, step, has_sequel }))));
+    let warrants = token_in(&headers).filter(|_| step == RetirementStep::Seal).map(|token| {
+        let sign = |site: &String| (site.clone(), warrant::sign(token, admin.config.cluster_id.as_deref(), site));
+        retirement.heirs.keys().map(sign).collect()
+    });
+    let request = RetirementRequest { retirement, step, has_sequel, warrants };
+    admin.mailbox.post(Event::Input(Input::Retire(Arc::new(request))));
     Ok(StatusCode::ACCEPTED)
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::extract::{Request, State};
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Monitor, monitor, plans};
-use crate::keyring::Keyring;
+use crate::config::Config;
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
 use crate::recorder::Recorder;
@@ -35,7 +35,7 @@ const CONNECTIONS_MAX: usize = 64;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Admin {
-    pub secrets: Arc<Keyring>,
+    pub config: Arc<Config>,
     pub may_leave_loopback: bool,
     pub tls: Option<Arc<Certificates>>,
     pub mailbox: Arc<Mailbox>,
@@ -95,7 +95,7 @@ impl Admin {
             version: self.release.version.into(),
             commit: Some(self.release.commit.into()),
             certificates: self.tls.as_ref().map(|tls| tls.current().expiries),
-            rotation: self.secrets.current().rotation.clone(),
+            rotation: self.config.secrets.current().rotation.clone(),
             memory_budget_bytes: self.memory_budget_bytes,
             last_backup: self.monitor.last_backup.load(Ordering::Relaxed),
             backup: self.backup.status(),
@@ -118,6 +118,10 @@ async fn answer_one_request(stream: TcpStream, tls: Option<TlsAcceptor>, router:
     Ok(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
 }
 
+pub(super) fn token_in(headers: &HeaderMap) -> Option<&[u8]> {
+    headers.get(header::AUTHORIZATION)?.as_bytes().strip_prefix(b"Bearer ")
+}
+
 /// What changes anything goes into the audit log.
 async fn authorize(
     State(admin): State<Arc<Admin>>,
@@ -125,8 +129,7 @@ async fn authorize(
     request: Request,
     next: Next,
 ) -> Result<Response, Rejection> {
-    let token =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    let token = token_in(request.headers());
     let (name, wanted): (_, fn(&NodeSecrets) -> Option<&TokenDigest>) = match *request.method() {
         Method::GET | Method::HEAD => ("admin_token", |it| Some(&it.admin_token_sha256)),
         Method::POST if matches!(request.uri().path(), "/check" | "/backup") => {
@@ -138,7 +141,9 @@ async fn authorize(
         _ => ("fault_token", |it| it.fault_token_sha256.as_ref()),
     };
     let origin = address.ip().to_canonical();
-    if !token.is_some_and(|token| admin.secrets.current().accepted().filter_map(wanted).any(|it| it.matches(token))) {
+    if !token
+        .is_some_and(|token| admin.config.secrets.current().accepted().filter_map(wanted).any(|it| it.matches(token)))
+    {
         if admin.wrong_token_warning.is_due() {
             tracing::warn!(target: AUDIT, %origin, "a call to the admin port lacks the {name}");
         }

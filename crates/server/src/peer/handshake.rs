@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use bytes::Buf;
 use minicbor::{Decode, Encode};
 use ring::{digest, hmac};
-use tidemark_base::{Address, Format, Formats, NodeId, SiteId, encoding};
+use tidemark_base::{Address, Format, Formats, NodeId, SiteId, Warrant, encoding};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -22,6 +22,7 @@ use crate::directory::Directory;
 use crate::keyring::Keyring;
 use crate::secrets::{NodeSecrets, random_bytes};
 use crate::tls::{self, Certificates};
+use crate::warrant;
 
 const MAGIC: &[u8; 8] = b"tidemark";
 /// Every release's greeting starts with the magic and the newest format that its sender knows. Since the number 4, one
@@ -54,7 +55,7 @@ pub struct Call {
 /// A peer has proved who it is, and says that this node's site has been retired.
 #[derive(Debug)]
 pub struct Retired {
-    /// See [`Directory::believes_removal`].
+    /// Whether it has shown a [warrant], or [its word is taken](Directory::believes_removal).
     pub is_believed: bool,
 }
 
@@ -68,6 +69,8 @@ impl std::error::Error for Retired {}
 
 pub struct Handshake {
     node: NodeId,
+    site_name: String,
+    cluster_id: Option<String>,
     secrets: Arc<Keyring>,
     placement_digest: digest::Digest,
     formats: Formats,
@@ -118,6 +121,8 @@ impl Handshake {
         let encoded = encoding::encode(spec);
         Self {
             node: config.node,
+            site_name: config.plan.placement.site_name(config.node.site).into(),
+            cluster_id: config.cluster_id.clone(),
             secrets: config.secrets.clone(),
             placement_digest: digest::digest(&digest::SHA256, &encoded),
             formats: Formats::KNOWN,
@@ -166,10 +171,18 @@ impl Handshake {
         stream.flush().await?;
         self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await?;
         if greeting.removed.contains(&self.node.site) {
-            let is_believed = self.directory.believes_removal(peer.site);
+            let is_believed = self.directory.believes_removal(peer.site) || self.is_shown_warrant(stream).await;
             return Err(Retired { is_believed }.into());
         }
         Ok(their_newest)
+    }
+
+    /// A peer that has none hangs up.
+    async fn is_shown_warrant(&self, stream: &mut (impl AsyncRead + Unpin)) -> bool {
+        let (mut shown, secrets) = (Warrant([0; _]), self.secrets.current());
+        let has_come = stream.read_exact(&mut shown.0).await.is_ok();
+        let fits = |key: &Vec<u8>| warrant::is_genuine(&shown, key, self.cluster_id.as_deref(), &self.site_name);
+        has_come && secrets.warrant_keys.iter().any(fits)
     }
 
     /// Returns the dialer's greeting and the newest format that it knows.
@@ -179,7 +192,7 @@ impl Handshake {
     {
         let Exchange { ours, theirs, greeting, their_newest } =
             self.exchange_greetings(stream, Purpose::Messages).await?;
-        // A node of a retired site gets our proof, so that it can believe our greeting, and nothing else.
+        // A node of a retired site gets our proof, so that it can believe our greeting, then its warrant, and nothing else.
         let is_removed = self.directory.removed_sites().contains(&greeting.node.site);
         if !is_removed {
             self.check(&greeting)?;
@@ -188,6 +201,9 @@ impl Handshake {
         stream
             .write_all(hmac::sign(&key_of(&self.secrets.current()), &transcript(b"listener", &theirs, &ours)).as_ref())
             .await?;
+        if is_removed && let Some(warrant) = self.directory.warrant_for(greeting.node.site) {
+            stream.write_all(&warrant.0).await?;
+        }
         stream.flush().await?;
         ensure!(!is_removed, "it is a node of a site that has been retired; stop it for good");
         if let Some(address) = greeting.address.clone() {
@@ -339,6 +355,19 @@ mod tests {
         assert!(meet(&miscounting, "A-1", Purpose::Messages).await.unwrap_err().contains("another number of nodes"));
         let invented = Handshake { node: NodeId { site: SiteId(7), member: 0 }, ..node("A-2") };
         assert!(meet(&invented, "A-1", Purpose::Messages).await.unwrap_err().contains("does not name"));
+    }
+
+    #[tokio::test]
+    async fn only_the_operators_warrant_for_its_own_site_stops_a_node() {
+        let secrets = crate::Secrets::generate();
+        let own = Handshake { secrets: Keyring::new(Default::default(), secrets.for_node()).into(), ..node("A-1") };
+        let stops = async |token: &str, site| {
+            own.is_shown_warrant(&mut &warrant::sign(token.as_bytes(), None, site).0[..]).await
+        };
+        assert!(stops(&secrets.placement_token, "A").await);
+        assert!(!stops(&secrets.placement_token, "B").await);
+        assert!(!stops(&secrets.node_secret, "A").await);
+        assert!(!own.is_shown_warrant(&mut &[][..]).await);
     }
 
     #[tokio::test]

@@ -248,6 +248,7 @@ impl Switchboard {
 
     fn hand_to_core(&self, peer: NodeId, wire: Wire, event: fn(NodeId, Wire) -> Event) -> anyhow::Result<()> {
         SockRef::from(&wire.socket).set_tcp_user_timeout(Some(self.patience(peer)))?;
+        self.config.lost_members.note_heard(peer)?;
         self.mailbox.post(event(peer, wire));
         Ok(())
     }

@@ -267,7 +267,7 @@ impl Job {
             self.load_request_ids(outlook).await?;
         }
         let has_sequel = step != RetirementStep::Seal || self.backup.is_none();
-        let request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel };
+        let request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel, warrants: None };
         let Err(error) = progress::begin_retirement(&outlook.survivors, &outlook.standing, &request).await else {
             return Ok(());
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Format, Plan, PlanSpec, Stage, Tick};
+use tidemark_base::{Format, Plan, PlanSpec, Stage, Tick, Warrants};
 use tidemark_wire::change::{Change, ChangeId, Decree, Step};
 
 use crate::context::Context;
@@ -15,6 +15,7 @@ pub(super) fn begin(
     plan: &Plan,
     agreed: Option<Tick>,
     sequel: Option<&Plan>,
+    warrants: Option<&Warrants>,
 ) -> Result<Decree, String> {
     let (old, site, name) = (&context.base_plan, context.site, context.name(context.site));
     let (id, last) = (ChangeId { number: plan.placement.spec().number, coordinator: site }, context.step());
@@ -38,8 +39,8 @@ pub(super) fn begin(
     let placement = old.placement.followed_by(plan.placement.spec().clone());
     let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
     let new = if new.is_same_as(&old) { old.renewed_as(&new) } else { new };
-    let change =
-        Change { old, new, sequel: sequel.map(PlanSpec::of), format: Some(format).filter(|&it| it >= Format::ELEVEN) };
+    let format = Some(format).filter(|&it| it >= Format::ELEVEN);
+    let change = Change { old, new, sequel: sequel.map(PlanSpec::of), format, warrants: format.and(warrants.cloned()) };
     if !change.is_well_formed() {
         return Err("the plan is not one that a node can run by".into());
     }

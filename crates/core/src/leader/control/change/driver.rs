@@ -207,15 +207,15 @@ impl Driver {
         }
         let ahead = last.filter(|(step, _)| Some(*step) != context.step());
         let context = &ahead.map_or_else(|| context.clone(), |(step, it)| context.at_step(*step, Some(it.clone())));
-        let RetirementRequest { retirement, step, has_sequel } = match wish {
-            Wish::Plan(plan) => return begin(context, format_in_force(host), plan, agreed, None).map(Some),
+        let RetirementRequest { retirement, step, has_sequel, warrants } = match wish {
+            Wish::Plan(plan) => return begin(context, format_in_force(host), plan, agreed, None, None).map(Some),
             Wish::Retirement(request) => &**request,
         };
         retirement.check(*step, &context.base_plan)?;
         let Some(remains) = self.remains(*step, lost, context, (host, contacts)) else { return Ok(None) };
         let plan = retirement.plan_after(*step, &context.base_plan, &remains, wish.number());
-        begin(context, format_in_force(host), &plan, agreed, retirement.sequel(*step, &plan).filter(|_| *has_sequel))
-            .map(Some)
+        let sequel = retirement.sequel(*step, &plan).filter(|_| *has_sequel);
+        begin(context, format_in_force(host), &plan, agreed, sequel, warrants.as_ref()).map(Some)
     }
 
     /// What `step` of a retirement is made of, once all the survivors have told that. `context` is that of the log's last step.
@@ -261,8 +261,8 @@ impl Driver {
         let (retirement, next) = Retirement::under_way(&context.base_plan, last.to_plan())?;
         let Some(remains) = self.remains(next, &[], context, (host, contacts)) else { return Some(None) };
         let plan = retirement.plan_after(next, &context.base_plan, &remains, step.change.number.checked_add(1)?);
-        self.sequel =
-            Some((step, begin(context, format_in_force(host), &plan, None, retirement.sequel(next, &plan)).ok()?));
+        let decree = begin(context, format_in_force(host), &plan, None, retirement.sequel(next, &plan), None);
+        self.sequel = Some((step, decree.ok()?));
         self.sequel(step, host, contacts)
     }
 
