@@ -9,7 +9,7 @@ import psycopg2
 from _takeover import patiently
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
-CLUSTER = '[sites]\nP = 1\nS = 1\nH = 1\n[links]\nP = { S = 5, H = 5 }\nS = { H = 5 }\n[standby]\nP = "S"\n'
+CLUSTER = '[sites]\nP = 1\nS = 1\nH = 1\n[links]\nP = { S = 5, H = 5 }\nS = { H = 5 }\n[standby]\nH = "S"\n'
 
 with cluster(CLUSTER, "--memory", "128") as (folder, sites):
     patiently(sites["S"], "CREATE TABLE rates (n integer PRIMARY KEY)", 60)
@@ -22,5 +22,5 @@ with cluster(CLUSTER, "--memory", "128") as (folder, sites):
         refusal = str(error)
     if "can rewrite" not in refusal:
         not_staged(refusal)
-    is_named = "P loses its standby" in done.stderr
-    verdict(not is_named or "only H can" not in refusal, f"P is named: {is_named}; TRUNCATE got {refusal!r}")
+    is_named = "H loses its standby" in done.stderr
+    verdict(not is_named or "only H can" not in refusal, f"H is named: {is_named}; TRUNCATE got {refusal!r}")

@@ -1,4 +1,5 @@
-//! An heir gets the copies that the retired site held, since that site's applications go on at the heir.
+//! An heir gets the copies that the retired site held, since that site's applications go on at the heir. It also
+//! becomes the standby of the site's *wards*, the owners that the site stood by for.
 //!
 //! A live site's come with its handover. A lost site's are noted at its removal, and come with the acceptance: before that no
 //! copy may be added, and the heir's rows are wanted sooner than its copies.
@@ -7,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::PlacementSpec;
+use super::{Loss, PlacementSpec};
+use crate::Format;
 
 /// A copy that `site` held.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -25,13 +27,21 @@ pub struct Bequest {
 type Lists = BTreeMap<String, BTreeMap<String, BTreeSet<String>>>;
 
 impl PlacementSpec {
-    /// As [`Self::handed_over`], and the heir has the site's copies too.
+    /// As [`Self::handed_over`], and the heir has the site's copies and wards too.
     pub fn inherited(&self, site: &str, heir: &str) -> Self {
-        self.handed_over(site, heir).with_bequests(&self.bequests_of(site))
+        self.handed_over(site, heir).with_bequests(&self.bequests_of(site)).with_wards(&self.wards_of(site))
     }
 
     pub fn with_loss_accepted(&self) -> Self {
-        self.with_losses([]).with_bequests(self.losses().flat_map(|loss| &loss.bequests))
+        let wards = self.losses().flat_map(|loss| loss.wards.iter().flatten());
+        self.with_losses([]).with_bequests(self.losses().flat_map(|loss| &loss.bequests)).with_wards(wards)
+    }
+
+    /// Every node works an acceptance out again to check it, and one that knows no later format than 10 passes no wards on.
+    pub fn in_format(&self, format: Format) -> Self {
+        let known =
+            |loss: &Loss| Loss { wards: loss.wards.clone().filter(|_| format >= Format::ELEVEN), ..loss.clone() };
+        self.with_losses(self.losses().map(known))
     }
 
     pub(super) fn bequests_of(&self, site: &str) -> Vec<Bequest> {

@@ -99,6 +99,9 @@ impl Placement {
             });
         }
         losses[0].earlier.extend(gathered.iter().flat_map(Loss::unaccepted));
+        for (owner, standby) in gathered.iter().flat_map(|loss| loss.wards.clone().unwrap_or_default()) {
+            losses[0].wards.get_or_insert_default().insert(owner, standby);
+        }
         losses[0].bequests.extend(gathered.into_iter().flat_map(|loss| loss.bequests));
         let rest = heirs.iter().fold(self.spec.clone(), |spec, (site, heir)| {
             // An idle site's rows have gone on with those of its heir, if that is lost too.
@@ -151,6 +154,7 @@ impl Placement {
             outrun,
             spread,
             bequests: self.spec.bequests_of(self.site_name(lost)),
+            wards: Some(self.spec.wards_of(self.site_name(lost))).filter(|wards| !wards.is_empty()),
         }
     }
 }

@@ -65,6 +65,9 @@ pub struct Loss {
     /// lost. Each is with the survivors that are known to have the furthest copy.
     #[cbor(n(9), default)]
     pub spread: Copies,
+    /// The owners whose standby it was, or an earlier lost site whose rows were still unaccepted, each with that site. Since format 11.
+    #[n(10)]
+    pub wards: Option<BTreeMap<String, String>>,
 }
 
 /// By layout and owner: the sites that have a copy.

@@ -2,7 +2,7 @@
 //!
 //! They are worked out from [`PlacementSpec::standbys`] and not listed, so that they follow whatever the site comes to hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Copies, Mode, Placement, PlacementSpec};
 use crate::{OwnerId, SiteId};
@@ -40,6 +40,22 @@ impl PlacementSpec {
             };
         }
         self.standbys.retain(|_, standby| standby != site);
+    }
+
+    /// The lines that name `site` as the standby.
+    pub fn wards_of(&self, site: &str) -> BTreeMap<String, String> {
+        self.standbys.clone().into_iter().filter(|(_, standby)| standby == site).collect()
+    }
+
+    /// The heirs of these retired standbys take their places, but for an owner that has another or whose rows the heir writes.
+    pub(super) fn with_wards<'a>(mut self, wards: impl IntoIterator<Item = (&'a String, &'a String)>) -> Self {
+        for (owner, retired) in wards {
+            let heir = self.heirs.get(retired).filter(|&heir| self.writers_of(owner).all(|writer| writer != heir));
+            if let Some(heir) = heir.filter(|_| self.standby_of(owner).is_none()) {
+                self.standbys.insert(owner.clone(), heir.clone());
+            }
+        }
+        self
     }
 
     /// The owners that have rows at only one site, each with the listed tables of which that is so. It is so of all the others.
@@ -94,8 +110,9 @@ impl Placement {
         let (whole, mut deferred) =
             (Self::new(PlacementSpec { deferred: Copies::new(), ..next.clone() }), Copies::new());
         for site in BTreeSet::from_iter(whole.sites()) {
-            let stands_by = self.spec.standbys.values().any(|name| name == self.site_name(site))
-                || self.spec.deferred.values().flatten().any(|&other| other == site);
+            let stands_by =
+                self.spec.standbys.values().chain(next.standbys.values()).any(|name| name == self.site_name(site))
+                    || self.spec.deferred.values().flatten().any(|&other| other == site);
             for (key, holding) in whole.site(site).holdings.iter().filter(|_| stands_by) {
                 if holding.mode == Mode::Report && !self.site(site).holdings.contains_key(key) {
                     deferred.entry(*key).or_default().push(site);

@@ -254,7 +254,8 @@ impl Job {
                 RetirementStep::Gather => format!("Gathering the rows of {sites} from their furthest copies."),
                 RetirementStep::Accept => format!("Opening the rows of {sites} to writers."),
                 RetirementStep::Stock => format!(
-                    "Sending the rows of {sites} to the heir's standby. That goes on by itself; run this again to follow it."
+                    "Sending standbys the rows that they lack without {sites}. Until then those rows may have no second copy. \
+                     That goes on by itself; run this again to follow it."
                 ),
             }
         );

@@ -1,7 +1,7 @@
 //! Tells the operator what a retirement would keep, lose and move.
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{PlacementSpec, Remains, RetirementStep, Stage};
+use tidemark_base::{Format, PlacementSpec, Remains, RetirementStep, Stage};
 
 use super::job::{Job, Outlook};
 use super::list;
@@ -27,7 +27,7 @@ impl Job {
                     say!(
                         "It then serves no client, and can never rejoin. Its request ids and change feeds are handed over too."
                     );
-                    show_inheritance(spec, site, heir);
+                    show_inheritance(outlook, site, heir).await;
                 }
                 return Ok(());
             }
@@ -55,7 +55,7 @@ impl Job {
                         "No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir."
                     );
                     say!("All that it has committed and that has reached no other site will be LOST.");
-                    show_inheritance(spec, site, heir);
+                    show_inheritance(outlook, site, heir).await;
                     match advice_of(site).await {
                         Some(Some(advice)) => note!("warning: {site} is running: {advice}"),
                         Some(None) => note!(
@@ -95,7 +95,8 @@ impl Job {
 }
 
 /// What else the site's applications may need at its heir.
-fn show_inheritance(spec: &PlacementSpec, site: &str, heir: &str) {
+async fn show_inheritance(outlook: &Outlook, site: &str, heir: &str) {
+    let spec = outlook.standing.in_force.placement.spec();
     let (without, with) = (spec.handed_over(site, heir), spec.inherited(site, heir));
     let mut gained = Vec::new();
     for (before, after) in [(&without.copies, &with.copies), (&without.report_copies, &with.report_copies)] {
@@ -109,9 +110,16 @@ fn show_inheritance(spec: &PlacementSpec, site: &str, heir: &str) {
         say!("{heir} gets the copies that {site} holds:\n{}", gained.join("\n"));
     }
     say!("The roles that may log in at {site} may then log in at {heir}.");
-    let is_exposed = |owner: &&String| spec.standbys[*owner] == site && with.standby_of(owner).is_none();
-    for owner in spec.standbys.keys().filter(is_exposed) {
-        note!("warning: {owner} loses its standby, {site}. Give it another with `tidemark apply`.");
+    let passes_wards =
+        leaders(outlook.present.members.iter()).await.iter().any(|(_, it)| it.core.format >= Format::ELEVEN);
+    for owner in spec.wards_of(site).keys() {
+        match with.standby_of(owner) {
+            Some(standby) if passes_wards => say!("{standby} becomes the standby of {owner}, in place of {site}."),
+            Some(_) => note!(
+                "warning: before `tidemark upgrade`, {owner} may lose its standby, {site}. See `tidemark status` afterwards."
+            ),
+            None => note!("warning: {owner} loses its standby, {site}. Give it another with `tidemark apply`."),
+        }
     }
     let left =
         spec.groups.iter().filter(|(group, members)| members.contains(site) && !with.groups[*group].contains(heir));

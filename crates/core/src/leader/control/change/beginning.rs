@@ -36,7 +36,7 @@ pub(super) fn begin(
     if plan.placement.is_retired(site) {
         return Err(format!("{name} cannot coordinate its own retirement"));
     }
-    let placement = old.placement.followed_by(plan.placement.spec().clone());
+    let placement = old.placement.followed_by(plan.placement.spec().in_format(format));
     let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
     let new = if new.is_same_as(&old) { old.renewed_as(&new) } else { new };
     let format = Some(format).filter(|&it| it >= Format::ELEVEN);
