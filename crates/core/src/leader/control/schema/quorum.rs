@@ -18,7 +18,7 @@ pub(in crate::leader) struct Motion {
 
 pub(in crate::leader) struct Quorum {
     voters: Vec<SiteId>,
-    /// Those of them that are not lost.
+    /// Those of them that are not lost. If all are, every other site in service.
     survivors: Vec<SiteId>,
 }
 
@@ -30,11 +30,15 @@ impl Quorum {
         let is_lost = |site: SiteId| lost.contains(&site) || placement.is_removed(site);
         #[cfg(debug_assertions)]
         let is_lost = |site| is_lost(site) && !crate::Mistake::CountRemovedVoter.is_planted();
-        Self { survivors: voters.iter().copied().filter(|&site| !is_lost(site)).collect(), voters }
+        // Or only the founder of a cluster that has grown. What it has decided alone counts only if some other site has adopted it,
+        // and that site would not vote on the same entry again.
+        let electors =
+            if voters.iter().all(|&it| is_lost(it)) { placement.spec().sites_in_service() } else { voters.clone() };
+        Self { survivors: electors.into_iter().filter(|&site| !is_lost(site)).collect(), voters }
     }
 
     pub fn has_voter(&self, site: SiteId) -> bool {
-        self.voters.contains(&site)
+        self.voters.contains(&site) || self.survivors.contains(&site)
     }
 
     pub fn is_met_by(&self, has_voted: impl Fn(SiteId) -> bool) -> bool {
@@ -46,7 +50,23 @@ impl Quorum {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_wire::schema::{Attested, SchemaChange, SchemaEvent};
+
     use super::*;
+
+    #[test]
+    fn all_the_other_sites_decide_in_place_of_an_only_voter_that_is_lost() {
+        let sites = ["A", "B", "C"].map(|site| (site.into(), 1)).into();
+        let placement = Placement::new(tidemark_base::PlacementSpec { sites, ..Default::default() });
+        let [a, b, c] = ["A", "B", "C"].map(|name| placement.site_named(name).unwrap());
+        let mut log = SchemaState::default();
+        let change = SchemaChange { voters: vec![a], ..log.void(a, &placement, None) }.into();
+        log.apply(&SchemaEvent::Adopt(Attested { change, signature: None }), tidemark_base::Tick(1));
+        assert!(!Quorum::new(&log, &placement, &[]).is_met_by(|site| site != a));
+        let quorum = Quorum::new(&log, &placement, &[a]);
+        assert!(quorum.has_voter(b) && quorum.has_voter(c));
+        assert!(quorum.is_met_by(|site| site != a) && !quorum.is_met_by(|site| site == b));
+    }
 
     /// Sets of sites are masks.
     #[test]
