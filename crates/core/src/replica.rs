@@ -89,7 +89,7 @@ impl Replica {
             }
             _ => {}
         }
-        let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(..)));
+        let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(_, None)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
         let has_conduct = events.iter().any(|event| matches!(event, Event::Conduct(_)));

@@ -19,7 +19,7 @@ use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Event {
-    /// The site's first event. One of a cluster's first sites names the format in which it begins.
+    /// The site's first event. One of a cluster's first sites repeats it as it begins its work, with the format in which they all do.
     #[n(0)]
     Found(#[n(0)] StreamId, #[n(1)] Option<tidemark_base::Format>),
     /// Proposed after this run of a member started. See the restart rule.

@@ -176,6 +176,9 @@ pub struct Acquaintance {
     /// Whether the receiver has ever confirmed part of the sender's stream.
     #[n(1)]
     pub has_confirmed: bool,
+    /// The format that a new receiver may begin in, if the sender has it in force or is new too.
+    #[n(2)]
+    pub first_format: Option<tidemark_base::Format>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -66,8 +66,7 @@ impl Seed {
 
     /// Whether the site has begun with a seed.
     pub fn is_beneath(view: &View) -> bool {
-        let first = view.frontier.changes.after(ChangeNumber(0)).first();
-        first.is_some_and(|it| it.change.position() == catalog_position())
+        view.frontier.changes.is_restored()
     }
 }
 

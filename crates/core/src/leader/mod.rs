@@ -69,6 +69,7 @@ pub(crate) struct Leader {
     clocks: Clocks,
     contacts: Contacts,
     recognition: Recognition,
+    has_logged_conduct: bool,
     sender: Sender,
     scheduler: Scheduler,
     schema: SchemaAgreement,
@@ -96,9 +97,7 @@ impl Leader {
         let mut pending = Pending::new(context.clone(), state);
         if state.frontier.stream_id.is_none() {
             pending.record(Event::BeginWith(Box::new(context.placement().spec().clone())));
-            // A site that joins learns the format from the control log.
-            let format = (context.placement().spec().number == 0).then_some(tidemark_base::Format::ELEVEN);
-            pending.record(Event::Found(stream_id, format));
+            pending.record(Event::Found(stream_id, None));
         }
         let keeper = crate::site::choose_keeper(context.base_plan.placement.spec(), &context.base_plan.settings);
         // Amid a change, its next step names one.
@@ -135,6 +134,7 @@ impl Leader {
             lateness: Lateness::default(),
             outages: Outages::default(),
             is_adopting: false,
+            has_logged_conduct: false,
             readiness: Readiness::new(&context),
             driver: Driver::default(),
             fills: Fills::default(),
@@ -344,6 +344,7 @@ impl Leader {
         let is_installing = self.installer.poll(replica, &mut self.pending, &self.context.tuning);
         self.review_lanes(host);
         self.collect_garbage(now);
+        self.name_first_format();
 
         let entry = self.pending.seal(now, host.entry_interval);
         let has_work = self.scheduler.has_work() && !host.is_congested && !self.recognition.is_waiting();
@@ -505,6 +506,21 @@ impl Leader {
         let names = self.contacts.late_tables().filter_map(|table| self.context.placement().layout_name(table));
         lanes.unawaited_tables = names.map(str::to_owned).collect();
         lanes.late_tables = replica.view.late_tables(now, &late);
+    }
+
+    fn name_first_format(&mut self) {
+        let frontier = &self.pending.frontier;
+        if let Some((format, stream_id)) = self.recognition.take_first_format(frontier).zip(frontier.stream_id) {
+            self.pending.record(Event::Found(stream_id, Some(format)));
+            self.log_conduct();
+        }
+    }
+
+    /// Once in its tenure, as soon as the format allows.
+    pub fn log_conduct(&mut self) {
+        if self.format() >= tidemark_base::Format::ELEVEN && !std::mem::replace(&mut self.has_logged_conduct, true) {
+            self.pending.record(Event::Conduct(Box::new(tidemark_wire::conduct::Conduct::of(&self.context.plan))));
+        }
     }
 
     fn agree_on_schema(&mut self, host: &mut Host) {

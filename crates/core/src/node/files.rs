@@ -3,23 +3,12 @@
 //! Each leader logs the conduct of its tenure. That is the one that the log already has, unless most of the members' files agree on
 //! another. So neither a failover nor one node's file changes what the site does. Before format 11, each node goes by its own file.
 
-use tidemark_base::{Format, Moment, Stage};
+use tidemark_base::{Moment, Stage};
 use tidemark_wire::conduct::Conduct;
-use tidemark_wire::event::Event;
 
 use super::Node;
 
 impl Node {
-    pub(super) fn log_conduct(&mut self) {
-        if let Some(leader) = &mut self.leader
-            && self.conduct_term != self.led_term
-            && leader.format() >= Format::ELEVEN
-        {
-            self.conduct_term = self.led_term;
-            leader.propose(Event::Conduct(Box::new(Conduct::of(&leader.context().plan))));
-        }
-    }
-
     /// A member that has fallen silent may have been given another file since, so it does not count.
     pub(super) fn conduct_of_most_files(&self, now: Moment) -> Option<&Conduct> {
         let (placement, timeouts) = (self.context.placement(), &self.context.tuning.timeouts);

@@ -60,8 +60,6 @@ pub struct Node {
     members_sight: BTreeMap<u8, Sight>,
     /// What each other member last said of its cluster file, and when. See [`files`].
     members_files: BTreeMap<u8, (Moment, Box<Conduct>)>,
-    /// The last term in which it has logged its conduct as leader.
-    conduct_term: Term,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
     /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
@@ -111,7 +109,6 @@ impl Node {
             replica,
             members_sight: BTreeMap::new(),
             members_files: BTreeMap::new(),
-            conduct_term: Term(0),
             leader: None,
             led_term: Term(0),
             early_messages: Vec::new(),
@@ -211,7 +208,7 @@ impl Node {
         self.consensus.tick(now)?;
         self.resign_if_deposed(now);
         self.start_leading(now);
-        self.log_conduct();
+        self.leader.iter_mut().for_each(Leader::log_conduct);
         self.hand_over_if_cut_off(now);
         self.review_detours(now);
 

@@ -116,6 +116,17 @@ impl Frontier {
         self.site
     }
 
+    /// Whether the site has yet to begin its work. The late clock may stay at zero for a while after that.
+    pub fn is_new(&self) -> bool {
+        self.clock(Lane::Early) == Tick(0) && self.inboxes.iter().all(|inbox| inbox.stream_id.is_none())
+    }
+
+    /// The format in which a new site of this cluster may begin, for all that this one knows. A restored cluster has its backup's.
+    pub fn format_on_offer(&self) -> Option<tidemark_base::Format> {
+        let is_blank = || self.is_new() && !self.changes.is_restored();
+        Some(tidemark_base::Format::ELEVEN).filter(|&it| self.changes.course.format >= it || is_blank())
+    }
+
     pub fn has_late_lane(&self) -> bool {
         self.late.is_some()
     }

@@ -158,7 +158,7 @@ impl SiteState {
                 Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
                 Event::Conduct(conduct) => self.placing.conduct = Some(conduct),
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
-                Event::Found(..) => is_founded_now = true,
+                Event::Found(_, None) => is_founded_now = true,
                 #[cfg(feature = "next-format")]
                 Event::Rehearse => {
                     *self.rehearsals.get_or_insert(0) += 1;

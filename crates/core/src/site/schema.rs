@@ -153,6 +153,12 @@ impl SchemaState {
         SchemaChange { number: self.adopted.next(), origin, catalog, voters, rows: None, decree }
     }
 
+    /// Whether the first change is a restored catalog, which alone is from before the first tick.
+    pub fn is_restored(&self) -> bool {
+        let first = self.log.first().map(|first| first.change.position());
+        first.is_some_and(|position| position > Position::MIN && position.tick == Position::MIN.tick)
+    }
+
     pub fn last(&self) -> Option<&SchemaChange> {
         self.log.last().map(|last| &*last.change)
     }

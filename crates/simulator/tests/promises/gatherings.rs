@@ -27,7 +27,7 @@ fn rows_after(transactions: u8) -> Vec<u8> {
 }
 
 impl Gathering {
-    /// Unless D `has_tail`, its nodes have restarted since, and it can send only its rows.
+    /// Unless D `has_tail`, those have aged out of it and its nodes have restarted, so it can send only its rows.
     fn begin(has_tail: bool) -> Result<Self, Violation> {
         let plan = plan_of(5, &NAMES);
         let mut mix = Mix::quiet(plan.clone());
@@ -45,6 +45,10 @@ impl Gathering {
         for key in 0..3 {
             cluster.submit(members(A)[0], vec![Op::Delete(berths, key), Op::put(berths, ROWS + key)])?;
             cluster.run_for(millis(80))?;
+        }
+        // A crash alone may leave the tail, since a node that has lost its last saves makes it again from its log.
+        if !has_tail {
+            cluster.run_for(millis(3000))?;
         }
         lose(&mut cluster, A)?;
         mend(&mut cluster, A, C)?;

@@ -160,6 +160,7 @@ impl Contacts {
             let acquaintance = Acquaintance {
                 stream_id: state.frontier.inbox(site).stream_id,
                 has_confirmed: state.outbox.holders.get(&site).is_some_and(|holder| holder.confirmed.0 > 0),
+                first_format: state.frontier.format_on_offer(),
             };
             let ping = Ping {
                 term: self.term,

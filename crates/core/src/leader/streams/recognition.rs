@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Lane, Moment, SiteId, Tick};
+use tidemark_base::{Format, Moment, SiteId};
 use tidemark_wire::message::Ping;
 
 use crate::DiskError;
@@ -26,19 +26,29 @@ pub(in crate::leader) struct Recognition {
     /// A site that remembers data of this one's which it does not have.
     objector: Option<SiteId>,
     is_recognized: bool,
+    /// If this is one of a cluster's first sites: the format that all have offered so far. It may be an emptied site of an older cluster.
+    first_format: Option<Format>,
     /// The sites that have been reported for using another stream id than the one that is known here.
     impostors: BTreeSet<SiteId>,
 }
 
 impl Recognition {
     pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
-        // The late clock may stay at zero for a while after an earlier leader was recognized and moved the early one.
-        let is_new =
-            frontier.clock(Lane::Early) == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.stream_id.is_none());
+        let is_new = frontier.is_new();
+        // A site that joins learns the format from the control log.
+        let first_format = frontier.format_on_offer().filter(|_| is_new && context.placement().spec().number == 0);
         #[cfg(debug_assertions)]
         let is_new = is_new && !crate::Mistake::StartAfreshUnasked.is_planted();
         let awaited = context.placement().sites().filter(|&site| is_new && site != context.site).collect();
-        Self { context, began_leading: now, awaited, objector: None, is_recognized: false, impostors: BTreeSet::new() }
+        Self {
+            context,
+            began_leading: now,
+            awaited,
+            objector: None,
+            is_recognized: false,
+            first_format,
+            impostors: BTreeSet::new(),
+        }
     }
 
     pub fn replan(&mut self, context: Arc<Context>) {
@@ -51,6 +61,14 @@ impl Recognition {
     /// While this holds, the site neither moves its clock nor takes in other sites' streams, and so serves no client.
     pub fn is_waiting(&self) -> bool {
         !self.awaited.is_empty()
+    }
+
+    /// The format to put in force, once, in the entry with which the site begins its work.
+    pub fn take_first_format(&mut self, pending: &Frontier) -> Option<Format> {
+        let has_heard_all = !self.is_waiting();
+        self.first_format
+            .take_if(|_| has_heard_all && !pending.is_new())
+            .filter(|&it| it > pending.changes.course.format)
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = SiteId> {
@@ -70,6 +88,7 @@ impl Recognition {
                     placement.step.is_none() && placement.number == self.context.placement().spec().number;
                 if is_founded_alike || self.context.step().is_some() {
                     self.awaited.remove(&site);
+                    self.first_format = self.first_format.min(known.first_format);
                 }
             } else if self.objector.replace(site).is_none() {
                 tracing::error!("{}", self.objection(site));
