@@ -48,6 +48,7 @@ use self::control::schema::SchemaAgreement;
 pub(crate) use self::host::Host;
 use self::outages::Outages;
 use self::pending::Pending;
+use self::streams::canvass::Canvass;
 use self::streams::recognition::Recognition;
 use self::streams::sender::Sender;
 use self::time::chooser::decider::Decider;
@@ -69,6 +70,7 @@ pub(crate) struct Leader {
     clocks: Clocks,
     contacts: Contacts,
     recognition: Recognition,
+    canvass: Canvass,
     has_logged_conduct: bool,
     sender: Sender,
     scheduler: Scheduler,
@@ -133,6 +135,7 @@ impl Leader {
             reporting: Reporting::default(),
             lateness: Lateness::default(),
             outages: Outages::default(),
+            canvass: Canvass::default(),
             is_adopting: false,
             has_logged_conduct: false,
             readiness: Readiness::new(&context),
@@ -169,8 +172,16 @@ impl Leader {
         self.clocks.excuse_silence(now, away);
     }
 
+    /// No member is admitted, and so none that has restarted serves, until the holders have been asked.
+    pub fn canvass_holders(&mut self) {
+        self.canvass = Canvass::new(&self.context, &self.pending.frontier);
+    }
+
     /// Proposes to admit a member's run, or returns the entry that already has, if that comes `after` the given one.
     pub fn admit(&mut self, member: u8, incarnation: Incarnation, after: EntryId) -> Option<EntryId> {
+        if !self.canvass.is_over() || self.sender.is_in_doubt() {
+            return None;
+        }
         if let Some(&(known, entry)) = self.admissions.get(&member)
             && known == incarnation
             && entry.is_none_or(|entry| entry > after)
@@ -262,6 +273,7 @@ impl Leader {
         self.schema.note_adopted_at(from.site, ping.schema);
         let Some(progress) = self.contacts.hear(host.now, host.time, from, ping) else { return Ok(()) };
         self.hear_placement(host, from.site, &ping.placement);
+        self.canvass.hear(from.site);
         // An emptied site says why it waits. The progress of its lost stream would only make it stop.
         if !self.recognition.is_waiting() && !may_forget_us(&host.replica.context, ping) {
             self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
@@ -422,6 +434,7 @@ impl Leader {
         self.sender.note_marks(host.replica.state.frontier.own.marks, &self.clocks, is_beat);
         if is_beat {
             self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;
+            self.canvass.poll(host.now, &self.context, &mut self.contacts);
             self.contacts.need_those_with_business(host.now, &host.replica.state);
         }
         if is_beat || self.driver.has_news {

@@ -41,13 +41,20 @@ impl Node {
         let context = edited.unwrap_or_else(|| self.context.clone());
         let mut leader = Leader::new(context, now, self.time.at(now), &self.replica.state, self.stream_id);
         leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
+        if self.consensus.wants_admission() {
+            leader.canvass_holders();
+        }
         self.leader = Some(leader);
         self.detours.begin_to_lead();
-        if self.consensus.wants_admission() {
-            self.admit(self.id.member, self.consensus.incarnation());
-        }
+        self.admit_itself();
         for (member, incarnation, message) in std::mem::take(&mut self.early_messages) {
             self.handle_gateway_message(now, member, incarnation, message);
+        }
+    }
+
+    fn admit_itself(&mut self) {
+        if self.consensus.wants_admission() {
+            self.admit(self.id.member, self.consensus.incarnation());
         }
     }
 
@@ -94,6 +101,7 @@ impl Node {
     }
 
     pub(super) fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
+        self.admit_itself();
         if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.grace_until {
             self.return_requests(now);
         }

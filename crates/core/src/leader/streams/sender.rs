@@ -128,6 +128,11 @@ impl Sender {
         }
     }
 
+    /// Whether a holder has told of records that this site lacks.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
     /// A leader that is told of records that it lacks has usually been replaced. If it can still commit, it has not:
     /// the whole site is back on old disks, and holders would take its new records for ones that they already have.
     pub fn settle_doubt(&mut self, applied: LogIndex, next: LogIndex) -> Result<(), DiskError> {
