@@ -134,5 +134,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Watching a cluster](watching.md), [seeing and stopping what runs](seeing-what-runs.md), and [accounting for each statement](accounting-for-statements.md)
 - [Replacing secrets with no outage](rotating-secrets.md)
 - [A manual with one topic a page](the-manual.md), and [seven known issues that became stated limits](limits-of-the-design.md)
+- [Staging a moment by letting sites take turns](taking-turns.md)
+- [Two limits that have no fix](what-no-design-survives.md)
 - [Backups, and replacing a machine](backups.md), and [restored rows that must be accepted](accepting-restored-rows.md)
 - [Going back to any second](continuous-backups.md)

@@ -1,6 +1,6 @@
 # Retiring a lost port raises versions and feed numbers
 
-**Not fixed: [a stated limit](../limits-of-the-design.md).**
+**Open, and no fix is possible.** For a while it was [called a limit](../limits-of-the-design.md), and three promises were narrowed for it. They have their old words again.
 
 **How it shows.** A row is at `_version` 1, and its port is retired as lost. After one more change it is at 2^34 + 2, where 2 is promised (P22). Its feed counts from
 2^34 + 1 (P29), and a consumer's earlier `seq` gets `55T04` although the changes are kept (P30). A compare-and-set on an earlier version fails. None wins wrongly, and no gap is silent.
@@ -43,4 +43,4 @@ Two more cures were tried as small patches. Each brought back a worse bug, and w
 - A lower member of a group does need fences, so its loss could spare the versions of the rows that had none. That helps no port's own rows, and no highest member's. If one row was fenced, the feed must still jump.
   It needs the fenced keys to be agreed and kept for good, and a key that was missed would give a version twice.
 
-**Test.** `tests/defects/placement/lost_port_raises_numbers.py`, which tests the limit as it is stated. The scripts that are named above pass, and fail with those patches.
+**Test.** `tests/defects/placement/lost_port_raises_numbers.py`, which is expected to fail. `lost_ports_numbers_jump_once.py` demands that the jump is exact and loses nothing. The scripts that are named above pass, and fail with those patches.

@@ -11,3 +11,7 @@ a later change that adds it as a new site does.
 
 **Cost.** A survivor that has accepted the switch must complete it, and the removal then waits for the joining site.
 `a_removal_after_the_switch_was_proposed_waits_for_the_joining_site_and_ends_once_that_is_back` shows that.
+
+**If that site cannot be started,** it is a second lost site, and `retire` says to name it too. `tests/defects/placement/joining_site_is_lost_too_at_switch.py` follows that advice to the end.
+It fails only where fewer than half are then left, as with any two lost sites. That has no fix. The switch is proposed only while the joining site answers, so the two may have
+completed the change and decided more as a majority, and the survivor cannot tell.

@@ -8,7 +8,7 @@
 
 **Cost.** Whoever has captured nodes at most sites can make the only admin site's nodes exit. Their data is left alone.
 
-**Still open.** It goes on selling while it reaches no more than half, and so always in a cluster of two. So does a port that was lost together with another admin site, if none of the old ones is left.
-A proof from one survivor would need the operator's signature on the removal.
+**What that left.** It went on selling while it reached no more than half, and so always in a cluster of two. So does a port that was lost together with another admin site, if none of the old ones is left.
+[The operator's signature on the removal](retired_port_believes_no_survivor.md) has since made one survivor enough.
 
 **Test.** `tests/defects/takeover/retired_only_admin_site_goes_on_selling.py`.

@@ -6,6 +6,6 @@ its news reached C, 50 ms away. C still counted on B, so `retire A` said that B 
 **Fix.** A site that has handed over serves nobody, so it need not hurry. It stays for as long as a third site keeps its connection, which each closes on hearing of the removal.
 That alone did not pass the script, since `retire` also stopped B, and took it out of the folder, on the first site's word. It now waits until all have taken the step.
 
-**Left.** If B has no connection to that survivor, or is stopped by hand in that moment, the command still asks for both sites to be named. That way on has not been tried.
+**Left.** If B has no connection to that survivor, or is stopped by hand in that moment, the command still asks for both sites to be named. That works: `tests/defects/placement/idle_site_and_its_remover_are_lost.py`.
 
 **Test.** `tests/defects/placement/retired_site_stops_before_others_know.py`.

@@ -6,8 +6,7 @@
 
 **Cause.** The preview listed only what the heir gains. The refusal took the home's name from the catalog, which keeps it.
 
-**Fix.** The refusal names the heir, and the preview names each port that loses its standby. The duty still does not pass to the heir. That was not built: every node works a retirement's placement
-out again to check it, so it needs a gate of its own.
+**Fix.** The refusal names the heir, and the preview names each port that loses its standby. [The duty has since come to pass to the heir](retired_standby_leaves_port_unprotected.md).
 
 **Cost.** None.
 

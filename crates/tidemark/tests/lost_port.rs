@@ -4,6 +4,7 @@ mod support;
 
 use std::process::{Child, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use support::{Cluster, NOTES, eventually};
 
@@ -32,6 +33,23 @@ fn placement(cluster: &Cluster, site: &str) -> Value {
 
 fn spawn(cluster: &Cluster, words: &str) -> Child {
     cluster.command(words).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+}
+
+/// Lets one side run at a time, and leaves both paused once `is_due`. However late this thread is, no round trip between them goes unseen.
+fn take_turns(cluster: &Cluster, sides: [&str; 2], is_due: impl Fn() -> bool) {
+    let pid_of = |site| Pid::from_raw(cluster.node(&format!("{site}-1"))["pid"].as_i64().unwrap() as i32).unwrap();
+    let sides = sides.map(|side| Vec::from_iter(side.chars().map(pid_of)));
+    let signal = |side: &[Pid], signal| side.iter().for_each(|&pid| kill_process(pid, signal).unwrap());
+    signal(&sides.concat(), Signal::STOP);
+    for side in sides.iter().cycle().take(10_000) {
+        signal(side, Signal::CONT);
+        std::thread::sleep(std::time::Duration::from_millis(25));
+        signal(side, Signal::STOP);
+        if is_due() {
+            return;
+        }
+    }
+    panic!("the cluster has not got far enough");
 }
 
 /// A busy machine may be a step further by then.
@@ -195,9 +213,16 @@ fn a_retirement_completes_a_removal_that_no_admin_site_has_heard_of() {
     // So that A is cut off before the removal has been decided.
     cluster.run("fault slow B 600");
     hand_over_until("B", 1);
-    eventually(|| placement(&cluster, "A"), |it| it["change"]["stage"] == "settled");
-    std::thread::sleep(std::time::Duration::from_millis(200));
-    cluster.run("fault partition A rest");
+    let log = cluster.node("B-1")["log"].as_str().unwrap().to_owned();
+    let is_proposal = |line: &str| line.contains("proposing the step") && line.contains("change=2");
+    take_turns(&cluster, ["ACD", "B"], || std::fs::read_to_string(&log).unwrap().lines().any(is_proposal));
+    // Each side learns of the cut while the other stands still.
+    for side in ["B", "A,C,D"] {
+        cluster.run("fault pause A,B,C,D");
+        cluster.run(&format!("fault resume {side}"));
+        cluster.run("fault partition A rest");
+    }
+    cluster.run("fault resume B");
     eventually(|| placement(&cluster, "C"), |it| it["number"] == 2);
     cluster.run("fault kill B");
     assert_eq!(placement(&cluster, "A")["number"], 1);

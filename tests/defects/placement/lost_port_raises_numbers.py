@@ -1,39 +1,23 @@
-#!/usr/bin/python3
-"""A limit (docs/limits.md#numbers-jump-when-a-lost-port-is-retired): P22, P29 and P30.
+"""Retiring a lost port raises `_version` and a feed's `seq` by 2^34, and changes that are kept get `55T04`.
 
-`_version` and `seq` rise by exactly 2^34 at the retirement, and by one with each change after it. The row is kept, no earlier version
-matches, and an earlier `seq` gets `55T04`.
+Class: promise
+Promise: P22, P29 and P30.
+Cause: the heir must not give again a number that the lost port may have given. No fix is possible.
+Right outcome: the row's second change has version 2 and number 2.
 """
-from common import *
 
-TOML = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }\n[copies.slots]\nB = ['A']\n"
-VERSION = "SELECT _version FROM slots WHERE port = 'B'"
-with cluster(TOML, "--memory", "128") as (folder, sites):
-    heir, lost = connect(sites["A"]), connect(sites["B"])
-    for connection in heir, lost:
-        sql(connection, "SET statement_timeout = '60s'")
-    sql(lost, "CREATE TABLE slots (port text, id integer, free integer, PRIMARY KEY (port, id))")
-    sql(lost, "INSERT INTO slots VALUES ('B', 1, 10)")
-    deadline = time.monotonic() + 60
-    while attempt(heir, VERSION) != [(1,)]:
-        if time.monotonic() > deadline:
-            not_staged("the row did not reach the copy")
-        time.sleep(0.1)
-    tidemark(folder, "fault", "kill", "B").check_returncode()
-    if tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept").returncode:
-        failed("B was not retired")
-    ROW, JUMP = "SELECT id, free, _version FROM slots WHERE port = 'B'", 2**34
-    steps = [
-        (ROW, [(1, 10, JUMP + 1)]),
-        ("UPDATE slots SET free = 0 WHERE port = 'B' AND id = 1 AND _version = 1", 0),
-        ("UPDATE slots SET free = 3 WHERE port = 'B'", 1),
-        (ROW, [(1, 3, JUMP + 2)]),
-        ("SELECT seq FROM tidemark.changes('slots', 'B', 1, 10)", "55T04"),
-        ("UPDATE slots SET free = 0 WHERE port = 'B' AND id = 1 AND _version = 2", 0),
-        (f"UPDATE slots SET free = 2 WHERE port = 'B' AND id = 1 AND _version = {JUMP + 2}", 1),
-        (ROW, [(1, 2, JUMP + 3)]),
-        ("SELECT seq, new_row ->> 'free' FROM tidemark.changes('slots', 'B', 0, 10)", [(JUMP + 1, "10"), (JUMP + 2, "3"), (JUMP + 3, "2")]),
-    ]
-    sql(heir, "SET tidemark.max_lag = 0")
-    wrong = [f"{text} gave {got}" for text, expected in steps if (got := attempt(heir, text)) != expected]
-    verdict(bool(wrong), "; ".join(wrong) or "the numbers jump once by 2^34, and no earlier one is honoured")
+from _takeover import fault, patiently, take_over
+from defaults import cluster, failed, verdict
+
+WRITE = "SET tidemark.await_standby = on; INSERT INTO slots VALUES ('B', 10) ON CONFLICT DO NOTHING"
+
+with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[standby]\nB = "A"\n', "--memory", "128") as (folder, sites):
+    patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY, free integer)", 60)
+    patiently(sites["B"], WRITE, 60)
+    patiently(sites["A"], "SET tidemark.max_lag = 0; SELECT * FROM slots WHERE port = 'B'", 60)
+    fault(folder, "kill", "B"), take_over(folder, "B", "A")
+    version = patiently(sites["A"], "UPDATE slots SET free = 3 WHERE port = 'B' RETURNING _version", 60)
+    if not isinstance(version, list) or len(version) != 1:
+        failed(f"the heir's write has got {version}")
+    numbers = patiently(sites["A"], "SET tidemark.max_lag = 0; SELECT seq FROM tidemark.changes('slots', 'B', 1, 10)", 60)
+    verdict([version, numbers] != [[(2,)]] * 2, f"the second change has version {version}, and the feed after 1 gives {numbers}")

@@ -5,8 +5,9 @@ That copy is one that the change was dropping, or one that B had been filled wit
 alone could show sealed rows (`may_salvage` in crates/core/src/run/mod.rs). Correct: an administrator can read it, after asking to.
 Run it with `dropped`, `filled` or `idle` for one case. In the last, B was handing its own rows over to A.
 """
-import os, signal, subprocess, sys, time
-from common import BIN, attempt, cluster, connect, not_staged, sql, status, tidemark, verdict
+import json, re, signal, subprocess, sys, time, urllib.request
+from _steps import send, take_turns
+from common import BIN, attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n"
 
@@ -19,17 +20,26 @@ def await_true(holds, what):
         time.sleep(0.01)
 
 
-def run_until(folder, words, holds, victim):
-    """Runs a command until `holds()`, and then kills both it and the site `victim`."""
+def run_until(folder, sites, words, holds, sides):
+    """Runs a command until B's status `holds()`, and then kills both it and the last of the `sides`."""
     command = subprocess.Popen([BIN, *words, "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
-        await_true(lambda: holds() or command.poll() is not None, f"{words[0]} did not get far enough")
-        if command.poll() is not None and not holds():
+        take_turns(sites, sides, lambda: holds() or command.poll() is not None)
+        has_ended = command.poll() is not None and not holds()
+        send(sites, sides[-1], signal.SIGKILL)
+        send(sites, sides[:-1], signal.SIGCONT)
+        if has_ended:
             not_staged(f"{words[0]} ended with {command.returncode}")
-        os.kill(victim["nodes"][0]["pid"], signal.SIGKILL)
     finally:
         command.kill()
         command.wait()
+
+
+def placement_at(folder, site):
+    """`tidemark status` would wait for the paused nodes."""
+    token = re.search(r'admin_token = "(.*)"', open(f"{folder}/secrets.toml").read())[1]
+    request = urllib.request.Request(f"http://{site['nodes'][0]['admin']}/status", headers={"Authorization": f"Bearer {token}"})
+    return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60))["placement"]
 
 
 def read_after_two_losses(case):
@@ -42,7 +52,7 @@ def read_after_two_losses(case):
         ):
             await_true(lambda: not isinstance(attempt(connect(sites[owner]), text), str), f"{text} failed")
         tidemark(folder, "fault", "slow", "C", "300", check=True)  # So that each step takes a while.
-        placement = lambda: status(folder, "B")["nodes"][0].get("placement", {})
+        placement = lambda: placement_at(folder, sites["B"])
         change = lambda: placement().get("change") or {}
         with open(f"{folder}/../new.toml", "w") as file:
             file.write(TOML + "[copies.bookings]\n")
@@ -51,15 +61,15 @@ def read_after_two_losses(case):
             "filled": (["retire", "A", "--heir", "B", "--yes"], lambda: change().get("rows_filled", 0) >= 100),
             "idle": (["retire", "B", "--heir", "A", "--yes"], lambda: change().get("stage") == "switch"),
         }[case]
-        run_until(folder, words, is_due, sites["A"])
+        run_until(folder, sites, words, is_due, "BCA")
         time.sleep(2)
-        before = change()  # It is empty if a busy B does not answer in time.
+        before = change()
         if before.get("stage") != ("fill" if case == "filled" else "switch"):
             not_staged(f"{case}: the change stands at {before.get('stage')}")
         first = before["number"]
         heir = "B" if case == "filled" else "C"
         is_removed = lambda: change().get("number", 0) > first
-        run_until(folder, ["retire", "A", "--heir", heir, "--yes", "--lost"], is_removed, sites["C"])
+        run_until(folder, sites, ["retire", "A", "--heir", heir, "--yes", "--lost"], is_removed, "BC")
         after = placement()
         last = after.get("change") or not_staged(f"{case}: B shows no change")
         if last["number"] > first + 1 and last["stage"] != "announce":

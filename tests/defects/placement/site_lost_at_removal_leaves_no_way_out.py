@@ -5,6 +5,7 @@ Cause: only the coordinator tells of a removal, and C refuses a change that skip
 Correct: the removal is in the control log, which any survivor passes on.
 """
 import subprocess, time
+from _steps import has_logged, resume_under, take_turns
 from common import BIN, attempt, cluster, connect, failed, not_staged, status, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
@@ -44,9 +45,9 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     for text in "CREATE TABLE IF NOT EXISTS notes (owner text, id integer, PRIMARY KEY (owner, id))", "INSERT INTO notes VALUES ('B', 1) ON CONFLICT DO NOTHING":
         is_done("B", text) or failed(f"{text} failed")
     tidemark(folder, "fault", "slow", "A", "600", check=True)  # So that the removal takes a while to decide.
-    hand_over_until(lambda: (placement("C").get("change") or {}).get("stage") == "settled")
-    time.sleep(0.2)
-    tidemark(folder, "fault", "partition", "C", "rest", check=True)
+    hand_over_until(lambda: has_logged(sites["A"], 'stage="announce"'))
+    take_turns(sites, ["A", "BCD"], lambda: has_logged(sites["A"], "proposing the step", "change=2"))
+    resume_under(folder, sites, ["A", "BCD"], "partition", "C", "rest")
     await_true(lambda: all(placement(site).get("number") == 2 for site in "AD"), "B was not removed")
     tidemark(folder, "fault", "kill", "A", check=True)
     if placement("C").get("number") != 1:

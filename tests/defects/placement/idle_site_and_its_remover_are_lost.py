@@ -1,0 +1,34 @@
+"""B has handed over to A, which decides its removal. Both are lost before C hears of that.
+
+Class: hang
+Promise: P121, that a lost port can be retired.
+Right outcome: naming both, as the command advises, retires them, and C writes B's rows.
+"""
+
+import subprocess
+
+from _steps import has_logged, take_turns
+from _takeover import fault, patiently
+from defaults import BIN, cluster, not_staged, tidemark, verdict
+
+CLUSTER = (
+    'sites = { A = 1, B = 1, C = 1 }\nlinks = { A = { B = 10, C = 500 }, B = { C = 10 } }\nstandby.B = "C"\n'
+    'settings.order = ["A", "B", "C"]\n'
+)
+REMOVAL = "placement change=2"
+
+with cluster(CLUSTER, "--memory", "128") as (folder, sites):
+    patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY, n integer)", 60)
+    patiently(sites["B"], "INSERT INTO slots VALUES ('B', 1)", 60)
+    command = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--dir", folder])
+    try:
+        take_turns(sites, ["BC", "A"], lambda: has_logged(sites["A"], REMOVAL))
+    finally:
+        command.kill(), command.wait()
+    fault(folder, "kill", "A,B")
+    first = tidemark(folder, "retire", "A", "--heir", "C")
+    if has_logged(sites["C"], REMOVAL):
+        not_staged("C has heard of the removal")
+    done = tidemark(folder, "retire", "A", "B", "--heir", "C", "--yes", "--lost", "--accept", "--timeout", "90")
+    rows = patiently(sites["C"], "UPDATE slots SET n = n WHERE port = 'B' RETURNING n", 30)
+    verdict(done.returncode or rows != [(1,)], f"C has {rows}. retire said {done.stderr[-300:]!r}, after {first.stderr[-200:]!r}")
