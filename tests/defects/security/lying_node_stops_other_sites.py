@@ -23,7 +23,7 @@ with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_s
             while time.monotonic() < deadline:
                 kind, (ping, *_) = a.receive()
                 if kind == PING:
-                    term, own_id, sent, now, wall, (b_id, _), *rest = ping
+                    term, own_id, sent, now, wall, (b_id, *_), *rest = ping
                     reply = [term, [sent, [0, 0]], [0, 0], [own_id, 10**9, 10**9, 0, None, 0, 0]]
                     a.send([PING, [[99, b_id, lies + 1, now, wall, [own_id, True], *rest[:4], reply]]])
                     lies += 1
