@@ -25,7 +25,7 @@ with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_s
             while time.monotonic() < deadline:
                 kind, (ping, *_) = a.receive()
                 if kind == PING:
-                    _, own_id, _, now, wall, (b_id, _), *rest = ping
+                    _, own_id, _, now, wall, (b_id, *_), *rest = ping
                     a.send([PING, [[99, b_id, lies + 1, now, wall, [own_id + 1, True], *rest[:4], None]]])
                     lies += 1
         time.sleep(0.05)

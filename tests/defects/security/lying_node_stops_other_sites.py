@@ -26,7 +26,7 @@ with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_s
                 if kind == PACKET and len(body) > 10:
                     real = body[5], body[9], body[10]
                 if kind == PING:
-                    term, own_id, sent, now, wall, (b_id, _), *rest = body
+                    term, own_id, sent, now, wall, (b_id, *_), *rest = body
                     number, tenure, stamp = real or (1, 1, 1)
                     number, tenure, stamp = [(10**9, None, None), (10**9, tenure, stamp), (number, tenure ^ 1, stamp)][lies % 3]
                     reply = [term, [sent, [0, 0]], [0, 0], [own_id, number, number, 0, None, 0, 0, tenure, None, stamp]]

@@ -48,6 +48,7 @@ use self::control::schema::SchemaAgreement;
 pub(crate) use self::host::Host;
 use self::outages::Outages;
 use self::pending::Pending;
+use self::streams::canvass::Canvass;
 use self::streams::recognition::Recognition;
 use self::streams::sender::Sender;
 use self::time::chooser::decider::Decider;
@@ -71,6 +72,8 @@ pub(crate) struct Leader {
     recognition: Recognition,
     /// Those that have been reported for staging too much here.
     oversized_writers: std::cell::RefCell<std::collections::BTreeSet<SiteId>>,
+    canvass: Canvass,
+    has_logged_conduct: bool,
     sender: Sender,
     scheduler: Scheduler,
     schema: SchemaAgreement,
@@ -98,12 +101,7 @@ impl Leader {
         let mut pending = Pending::new(context.clone(), state);
         if state.frontier.stream_id.is_none() {
             pending.record(Event::BeginWith(Box::new(context.placement().spec().clone())));
-            // A site that joins learns the format from the control log.
-            let format = (context.placement().spec().number == 0).then_some(tidemark_base::Format::ELEVEN);
-            pending.record(Event::Found(stream_id, format));
-            if format.is_some() {
-                key_stream(&context, &mut pending, true);
-            }
+            pending.record(Event::Found(stream_id, None));
         }
         let keeper = crate::site::choose_keeper(context.base_plan.placement.spec(), &context.base_plan.settings);
         // Amid a change, its next step names one.
@@ -140,7 +138,9 @@ impl Leader {
             reporting: Reporting::default(),
             lateness: Lateness::default(),
             outages: Outages::default(),
+            canvass: Canvass::default(),
             is_adopting: false,
+            has_logged_conduct: false,
             readiness: Readiness::new(&context),
             driver: Driver::default(),
             fills: Fills::default(),
@@ -175,8 +175,16 @@ impl Leader {
         self.clocks.excuse_silence(now, away);
     }
 
+    /// No member is admitted, and so none that has restarted serves, until the holders have been asked.
+    pub fn canvass_holders(&mut self) {
+        self.canvass = Canvass::new(&self.context, &self.pending.frontier);
+    }
+
     /// Proposes to admit a member's run, or returns the entry that already has, if that comes `after` the given one.
     pub fn admit(&mut self, member: u8, incarnation: Incarnation, after: EntryId) -> Option<EntryId> {
+        if !self.canvass.is_over() || self.sender.is_in_doubt() {
+            return None;
+        }
         if let Some(&(known, entry)) = self.admissions.get(&member)
             && known == incarnation
             && entry.is_none_or(|entry| entry > after)
@@ -268,6 +276,7 @@ impl Leader {
         self.schema.note_adopted_at(from.site, ping.schema);
         let Some(progress) = self.contacts.hear(host.now, host.time, from, ping) else { return Ok(()) };
         self.hear_placement(host, from.site, &ping.placement);
+        self.canvass.hear(from.site);
         // An emptied site says why it waits. The progress of its lost stream would only make it stop.
         if !self.recognition.is_waiting() && !may_forget_us(&host.replica.context, ping) {
             self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
@@ -350,6 +359,7 @@ impl Leader {
         let is_installing = self.installer.poll(replica, &mut self.pending, &self.context.tuning);
         self.review_lanes(host);
         self.collect_garbage(now, &host.replica.state);
+        self.name_first_format();
 
         let entry = self.pending.seal(now, host.entry_interval);
         let has_work = self.scheduler.has_work() && !host.is_congested && !self.recognition.is_waiting();
@@ -427,6 +437,7 @@ impl Leader {
         self.sender.note_marks(host.replica.state.frontier.own.marks, &self.clocks, is_beat);
         if is_beat {
             self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;
+            self.canvass.poll(host.now, &self.context, &mut self.contacts);
             self.contacts.need_those_with_business(host.now, &host.replica.state);
         }
         if is_beat || self.driver.has_news {
@@ -511,6 +522,24 @@ impl Leader {
         let names = self.contacts.late_tables().filter_map(|table| self.context.placement().layout_name(table));
         lanes.unawaited_tables = names.map(str::to_owned).collect();
         lanes.late_tables = replica.view.late_tables(now, &late);
+    }
+
+    fn name_first_format(&mut self) {
+        let frontier = &self.pending.frontier;
+        if let Some((format, stream_id)) = self.recognition.take_first_format(frontier).zip(frontier.stream_id) {
+            self.pending.record(Event::Found(stream_id, Some(format)));
+            if format >= tidemark_base::Format::ELEVEN {
+                key_stream(&self.context, &mut self.pending, true);
+            }
+            self.log_conduct();
+        }
+    }
+
+    /// Once in its tenure, as soon as the format allows.
+    pub fn log_conduct(&mut self) {
+        if self.format() >= tidemark_base::Format::ELEVEN && !std::mem::replace(&mut self.has_logged_conduct, true) {
+            self.pending.record(Event::Conduct(Box::new(tidemark_wire::conduct::Conduct::of(&self.context.plan))));
+        }
     }
 
     fn agree_on_schema(&mut self, host: &mut Host) {

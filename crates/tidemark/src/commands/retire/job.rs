@@ -254,7 +254,8 @@ impl Job {
                 RetirementStep::Gather => format!("Gathering the rows of {sites} from their furthest copies."),
                 RetirementStep::Accept => format!("Opening the rows of {sites} to writers."),
                 RetirementStep::Stock => format!(
-                    "Sending the rows of {sites} to the heir's standby. That goes on by itself; run this again to follow it."
+                    "Sending standbys the rows that they lack without {sites}. Until then those rows may have no second copy. \
+                     That goes on by itself; run this again to follow it."
                 ),
             }
         );
@@ -267,7 +268,7 @@ impl Job {
             self.load_request_ids(outlook).await?;
         }
         let has_sequel = step != RetirementStep::Seal || self.backup.is_none();
-        let request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel };
+        let request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel, warrants: None };
         let Err(error) = progress::begin_retirement(&outlook.survivors, &outlook.standing, &request).await else {
             return Ok(());
         };
