@@ -64,9 +64,8 @@ It takes about a minute. It does not force two lanes, and neither the simulator 
 Both go into a running cluster, so they must pass through SQL. The wanted rows are merged in a scratch store, read by the engine under the catalog of
 their moment, and written as the files of `tidemark backup`. All that `retire --backup` has learned about renamed and rewritten tables then applies as it is.
 
-The aim was that `retire` keeps whichever is further, the archive or the copies. **It keeps the copies.** A port that is cut off from its holders may go on
-saving, and whole copies open to writers as soon as they are gathered. A request id from the archive would then answer "booked" for a row that the copy lacks.
-So the archive is read only as far as the best copies are complete, and the command warns of the rest. To do better, those copies must stay closed, and get the later versions first.
+`retire` keeps whichever is further, the archive or the copies. At first it kept the copies, since whole ones opened to writers as soon as they were gathered.
+Now [they stay closed, and get the later versions first](bugs/retire_leaves_out_saved_writes_of_cut_off_port.md).
 
 ## Measured
 

@@ -6,6 +6,8 @@
 
 **Cause**, by reading: crates/archive/src/inventory.rs, `beginning`: the age counts from the oldest chain that is still there.
 
-**Fix.** Open; none has been tried. The head could keep the first chain's position.
+**Fix.** The age counts from the earliest founding of any site, which each `head` already had, since a stream's id begins with a time. A removed site's `head` is no longer pruned.
 
-**Test.** `tests/defects/backups/later_restore_has_lower_versions.py`, which is expected to fail.
+**Cost.** One small object stays for each removed site.
+
+**Test.** `tests/defects/backups/later_restore_has_lower_versions.py`.

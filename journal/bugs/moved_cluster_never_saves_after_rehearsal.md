@@ -6,6 +6,11 @@
 
 **Cause**, by reading: crates/server/src/backup.rs, `is_copy`: `origin` is never renewed, so a moved folder is a copy for ever, and saver.rs refuses it.
 
-**Fix.** Open; none has been tried. It came with the guard against older copies, which is kept, since without it any older copy saves over the backup in silence. Renewing `origin` at each start would let an older copy save after a restart. Renewing it once the node has gone on from the chain would miss the followers.
+**Fix.** A copy notes in `origin` the chain that it has seen grow by its own entries, as leader or as follower, and may replace only that one (`archive/src/origin.rs`). The moved cluster has
+noted the chain that the rehearsal went on with, and begins another. The rehearsal's folder has not noted that one, and is refused from then on.
 
-**Test.** `tests/defects/backups/moved_cluster_never_saves_after_rehearsal.py`, which is expected to fail.
+Rejected: to call a folder the original once it has saved, since the rehearsal's would then be one too; and to count generations of copies, since a site's nodes may have been moved a different number of times.
+
+**Cost.** A follower needs two looks at `head`, or up to 10 s, to note a chain. A moved cluster is still refused, and says so, if the rehearsal had a gap and so began a chain of its own.
+
+**Test.** `tests/defects/backups/moved_cluster_never_saves_after_rehearsal.py`, and a unit test in `origin.rs`.

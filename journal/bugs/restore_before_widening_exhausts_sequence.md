@@ -6,6 +6,9 @@
 
 **Cause**, by reading: crates/sql/src/drawing/later.rs, `pass`: a later value beyond the restored maximum is clamped to that, so all below it counts as drawn.
 
-**Fix.** Open; none has been tried. It came with the fix of `restore_until_gives_ids_again`, which is kept, since an id given twice is worse than a refusal. Merely dropping values past the maximum would forget the draws below it.
+**Fix.** Later values are kept by run, where a `setval` ends a run. A run that began when the sequence's floor was beyond the restored bounds, and lies wholly beyond them, is passed over.
+Merely dropping values past the maximum would forget the draws below it, and one bulk draw that crosses it.
 
-**Test.** `tests/defects/backups/restore_before_widening_exhausts_sequence.py`, which is expected to fail.
+**Cost.** A site that has really drawn up to the old maximum gets `2200H` until the sequence is widened again, as it must.
+
+**Test.** `tests/defects/backups/restore_before_widening_exhausts_sequence.py`.

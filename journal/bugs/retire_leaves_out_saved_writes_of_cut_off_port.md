@@ -8,6 +8,21 @@ Class: loss
 
 **Cause:** whole copies open to writers as soon as they are gathered. So the backup is read only as far as they go, or a request id would vouch for a row that a copy lacks.
 
-**Open.** No fix has been tried. The copies would have to stay closed until they have the backup's later versions.
+**Fix:** in three steps.
 
-**Test:** `retire_leaves_out_saved_writes_of_cut_off_port.py`, an expected failure.
+1. Before the removal, `retire` reads the port's own writes from where the stalled copies end. If some are to copied rows, the sealing marks those owners as
+   `outrun`, a state that a second loss already had. Their copies then stay closed after the gathering.
+2. The gathering fixes each copy's `Cut`. The versions that it does not cover are put on top as they were stored, by `tidemark.restore_writes`. No survivor can have
+   written such a row since, as every write reads its row first. The usual mending then makes the indexes, and tries the constraints.
+3. Ids whose rows are now all there lose their provenance, or their repeats would get `55T07`.
+
+Loading by SQL was rejected: swapped unique values and cascades need an order that a list of final rows does not have. So was replacing the owner's rows by
+the backup's, which would undo a survivor's writes to a group, and early-lane writes that had reached the copy but not the store. A base has no deletions, so
+the reading begins at one from before the cut.
+
+**Cost:** such a retirement needs `--accept`, also where the store was only a moment ahead of the holders. It needs format 11.
+
+**Left:** the cut says nothing sure of a copy that was being reseeded, filled or dropped, of a fork, or of rows that two lost ports wrote. Those are kept as they are, and
+called incomplete. If the first run had no `--backup`, the copies are open already. A row of over 32 MiB is more than one value of SQL may be, and was not tried. Deletions within a gap of the backup are missed.
+
+**Test:** `retire_leaves_out_saved_writes_of_cut_off_port.py`, now with a group, deletions, a cascade, a unique index, bases during the cut, a request id, and a row mended between two runs.

@@ -10,6 +10,6 @@ Class: wrong
 
 **Fix:** They are also lifted by the microseconds since the backup's oldest chain began. The time since 1970 would pass 2^53 after five restores in a row.
 
-**Cost:** It goes by the operator's clock. Two restores of one `backup FOLDER` still begin at the same version.
+**Cost:** It goes by the operator's clock.
 
 **Test:** `two_restores_give_one_version.py`.

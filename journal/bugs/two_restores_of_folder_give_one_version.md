@@ -8,6 +8,8 @@ Class: wrong
 
 **Cause:** the versions are lifted by a fixed step.
 
-**Open.** No fix has been tried. Adding the backup's age should do here too.
+**Fix:** they are also lifted by the backup's age in microseconds. The progress file keeps that, since a resumed restore knows its statements by their text.
 
-**Test:** `two_restores_of_folder_give_one_version.py`, an expected failure.
+**Cost:** it goes by the operator's clock.
+
+**Test:** `two_restores_of_folder_give_one_version.py`.

@@ -35,11 +35,13 @@ const STALL: Duration = Duration::from_secs(30);
 const READ_STALLS: u32 = 20;
 /// A store is silent while an object is sent to it, so each so many bytes allow for one more [`STALL`].
 const SENT_BYTES_PER_STALL: usize = 512 << 10;
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 const MISSING: &str = "it is missing";
 
 /// Make, use and drop it outside any runtime.
 pub struct Bucket {
     url: String,
+    folder: Option<String>,
     store: Arc<dyn ObjectStore>,
     /// The same, but the library never takes it for stalled.
     unhurried: Arc<dyn ObjectStore>,
@@ -61,17 +63,18 @@ impl Drop for Bucket {
 impl Bucket {
     /// Makes a folder that is missing, for its owner alone.
     pub fn create(url: &str, key_file: Option<PathBuf>) -> anyhow::Result<Self> {
-        if let Some(folder) = url.strip_prefix("file://") {
+        if let Some(folder) = folder_of(url) {
             use std::os::unix::fs::DirBuilderExt;
-            let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+            let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder);
             made.with_context(|| format!("cannot make the folder {folder}"))?;
         }
         Self::open(url, key_file)
     }
 
     pub fn open(url: &str, key_file: Option<PathBuf>) -> anyhow::Result<Self> {
+        let folder = folder_of(url);
         let (store, unhurried): (Arc<dyn ObjectStore>, Arc<dyn ObjectStore>) = match url.split_once("://") {
-            Some(("file", folder)) if folder.starts_with('/') => {
+            _ if let Some(folder) = &folder => {
                 ensure!(std::path::Path::new(folder).is_dir(), "there is no folder {folder}");
                 let store =
                     Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true));
@@ -91,6 +94,8 @@ impl Bucket {
                     // This limit runs to a body's last byte, however steadily that comes.
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
                     .with_bucket_name(bucket)
+                    // The library panics if the answer to a bulk deletion names a key that it did not send.
+                    .with_disable_bulk_delete(true)
                     .with_retry(retry);
                 let silence = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
                 let usual = unhurried.clone().with_config(silence, format!("{}s", STALL.as_secs()));
@@ -104,6 +109,7 @@ impl Bucket {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("backup-io").enable_all().build()?;
         Ok(Self {
             url: url.trim_end_matches('/').into(),
+            folder,
             store,
             unhurried,
             key,
@@ -119,9 +125,13 @@ impl Bucket {
 
     /// The ids of the clusters that have saved here.
     pub fn histories(&self) -> anyhow::Result<Vec<String>> {
-        let listed = self.call(self.store.list_with_delimiter(None));
+        Ok(self.folders_in("")?.iter().filter_map(|it| Some(it.strip_prefix("cluster-")?.to_owned())).collect())
+    }
+
+    pub(crate) fn folders_in(&self, folder: &str) -> anyhow::Result<Vec<String>> {
+        let listed = self.call(self.store.list_with_delimiter(Some(&Path::parse(folder)?)));
         let folders = listed.with_context(|| format!("cannot list {}", self.url))?.common_prefixes;
-        Ok(folders.iter().filter_map(|it| Some(it.filename()?.strip_prefix("cluster-")?.to_owned())).collect())
+        Ok(folders.iter().filter_map(|it| Some(it.filename()?.to_owned())).collect())
     }
 
     /// The object appears whole or not at all, and is durable on return.
@@ -193,7 +203,7 @@ impl Bucket {
     }
 
     pub(crate) fn is_folder(&self) -> bool {
-        self.url.starts_with("file:")
+        self.folder.is_some()
     }
 
     fn call<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> object_store::Result<T> {
@@ -222,9 +232,33 @@ impl Bucket {
         deleted.map(drop).with_context(|| format!("cannot delete from {}", self.url))
     }
 
+    /// A node that dies while it writes to a folder leaves `NAME#1`, which no listing shows.
+    pub(crate) fn delete_unfinished(&self, under: &str) -> std::io::Result<()> {
+        let mut folders = Vec::from_iter(self.folder.iter().map(|it| PathBuf::from(it).join(under)));
+        while let Some(folder) = folders.pop() {
+            for entry in std::fs::read_dir(folder)?.flatten() {
+                let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+                if entry.file_type()?.is_dir() {
+                    folders.push(entry.path());
+                } else if entry.file_name().to_string_lossy().contains('#') && age() > Some(ABANDONED_AFTER) {
+                    std::fs::remove_file(entry.path())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn cannot_read(&self, name: &str) -> String {
         format!("cannot read {}/{name}", self.url)
     }
+}
+
+/// Escapes are decoded, unless a folder has that very name: earlier releases saved to such a one.
+fn folder_of(url: &str) -> Option<String> {
+    let written = url.strip_prefix("file://").filter(|it| it.starts_with('/'))?;
+    let is_escaped = written.contains('%') && !std::path::Path::new(written).is_dir();
+    let decoded = Path::from_url_path(written).ok().filter(|_| is_escaped);
+    Some(decoded.map_or_else(|| written.into(), |it| format!("/{it}")))
 }
 
 /// Whether an object could not be read because it is damaged or missing, so that no second try would help.
@@ -241,6 +275,17 @@ mod tests {
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
+
+    #[test]
+    fn escapes_are_decoded_unless_a_folder_has_them_in_its_name() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("old%20one")).unwrap();
+        for (written, meant) in [("my%20backups", "my backups"), ("old%20one", "old%20one"), ("a 100%", "a 100%")] {
+            let bucket = Bucket::create(&format!("file://{}/{written}", root.path().display()), None).unwrap();
+            bucket.put_value("one", &1u8).unwrap();
+            assert!(root.path().join(meant).join("one").exists(), "{written}");
+        }
+    }
 
     #[test]
     fn a_folder_that_hangs_is_given_up_whatever_is_asked_of_it() {

@@ -1,12 +1,14 @@
 //! Decides whether a position can be restored, and from which objects. What may be deleted follows from the same decision.
 
+mod removed;
 mod salvage;
+mod times;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tidemark_base::{Format, Formats, Position};
+use tidemark_base::{Format, Formats, Position, Tick};
 use tidemark_core::archive::{Company, Coverage};
 
 use crate::Bucket;
@@ -132,9 +134,15 @@ impl<'a> Inventory<'a> {
         })
     }
 
-    /// When the oldest chain was begun.
-    pub fn beginning(&self) -> Option<Position> {
-        self.sites.values().flatten().filter_map(|(chain, _)| chain.0.rsplit('/').next()?.parse().ok()).min()
+    /// When the first site was founded, or else its oldest chain begun. No pruning changes it, since every `head` stays.
+    pub fn beginning(&self) -> anyhow::Result<Option<Tick>> {
+        let chains = self.sites.values().flatten().filter_map(|(chain, _)| chain.0.rsplit('/').next()?.parse().ok());
+        let mut ticks = Vec::from_iter(chains.map(|it: Position| it.tick));
+        for site in self.bucket.folders_in(&history_folder(&self.history))? {
+            let head = self.bucket.value_if_sound::<Head>(&head_name(&self.history, &site))?;
+            ticks.extend(head.and_then(|it| it.founded_at()));
+        }
+        Ok(ticks.into_iter().min())
     }
 
     /// The end of the site's newest chain that has a base.
@@ -198,7 +206,7 @@ impl<'a> Inventory<'a> {
         needed.insert(first_site);
         // One that any site still counts on is needed, although others have removed it.
         let removed = &all(|it| &it.removed) - &needed;
-        if let Some(stranger) = without.iter().find(|site| !needed.contains(*site)) {
+        if let Some(stranger) = without.iter().find(|site| !needed.contains(*site) && !removed.contains(*site)) {
             bail!("{stranger} was no site of the cluster then");
         }
         let (mut sites, mut incomplete) = (BTreeMap::new(), BTreeSet::new());
@@ -215,10 +223,7 @@ impl<'a> Inventory<'a> {
                 Err(error) => return Err(error),
             }
         }
-        self.cover_former_owners(&mut sites)?;
-        if let Some((site, _)) = sites.iter().find(|(_, it)| !it.base.coverage.has_heritage(&removed)) {
-            bail!("{site} had saved no base yet since the removal of {}", Vec::from_iter(removed).join(", "));
-        }
+        incomplete.extend(self.add_removed(&mut sites, &removed, (position, without))?);
         let (_, file, _) = witnesses.iter().max_by_key(|(it, ..)| it.number).context("no site has saved it")?;
         let format = witnesses.iter().map(|(it, ..)| it.format).max().unwrap_or_default();
         ensure!(format <= Formats::KNOWN.newest, "its rows are in {format}; use the release that wrote them");
@@ -281,23 +286,6 @@ impl<'a> Inventory<'a> {
         }
     }
 
-    /// How far positions were ahead of a wall clock when the choice's last segments were saved, at least.
-    pub fn lead_over_clocks(&self, choice: &Choice) -> anyhow::Result<std::time::Duration> {
-        let mut micros = 0;
-        for (site, Thread { chain, segments, .. }) in &choice.sites {
-            let lead = |segment: SegmentName| {
-                let saved_at = self.bucket.value::<Segment>(&chain.segment(segment))?.saved_at;
-                anyhow::Ok(saved_at.map_or(0, |at| segment.complete.tick.0.saturating_sub(at)))
-            };
-            let last = *segments.last().expect("a segment has proved it");
-            // A segment that leaps over the position was dated by the wrong clock itself. A later one shows the lead.
-            let newest = *self.sites[site][chain].segments.last().unwrap_or(&last);
-            let leap = last.complete.tick.0.saturating_sub(choice.position.tick.0);
-            micros = micros.max(lead(last)?).max(lead(newest)?.min(leap));
-        }
-        Ok(std::time::Duration::from_micros(micros))
-    }
-
     fn read_rows(&self, Thread { chain, base, .. }: &Thread) -> anyhow::Result<()> {
         self.bucket.get_each(chain.parts(base), 4).try_for_each(|part| part.map(drop))
     }
@@ -307,9 +295,11 @@ impl<'a> Inventory<'a> {
         let Some(Choice { sites, removed, .. }) = self.last_choice(oldest, &[]) else { return Ok(()) };
         let Some(kept) = sites.get(site) else { return Ok(()) };
         self.read_rows(kept)?;
-        if sites.keys().next().is_some_and(|first| first == site) {
-            for gone in removed.iter().filter(|it| self.sites.contains_key(*it)) {
-                self.bucket.delete(self.bucket.list(&format!("{}/{gone}", history_folder(&self.history)), "")?)?;
+        if sites.keys().find(|it| !removed.contains(*it)).is_some_and(|first| first == site) {
+            for gone in removed.iter().filter(|it| self.sites.contains_key(*it) && !sites.contains_key(*it)) {
+                let mut names = self.bucket.list(&format!("{}/{gone}", history_folder(&self.history)), "")?;
+                names.retain(|name| *name != head_name(&self.history, gone));
+                self.bucket.delete(names)?;
             }
         }
         // A base that took long to begin may need more of the log than an earlier one.

@@ -13,7 +13,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Position, adapter};
+use tidemark_base::{Fragment, Position, Tick, adapter};
 use tidemark_core::archive::{Company, Coverage};
 use tidemark_core::{LogEntry, LogIndex, Version};
 
@@ -49,6 +49,12 @@ pub struct Segment {
     /// `company` and `file` are of the moment when it was saved. These went before them, in order. Older releases record none.
     #[cbor(n(4), default)]
     pub former: Vec<Former>,
+    /// By the wall clock: whatever later segments have was committed after this. Older releases do not record it.
+    #[n(5)]
+    pub whole_at: Option<u64>,
+    /// Whether the site has handed over its rows, so that with this segment the chain has all that it ever writes.
+    #[cbor(n(6), default)]
+    pub is_final: bool,
 }
 
 /// A placement that a change has replaced, or is about to.
@@ -106,6 +112,13 @@ pub struct Head {
     /// See [`tidemark_core::archive::Standing::founding`].
     #[n(2)]
     pub founding: u64,
+}
+
+impl Head {
+    /// A founding is a stream's id, which begins with the time in milliseconds.
+    pub fn founded_at(&self) -> Option<Tick> {
+        (self.founding > 0).then_some(Tick((self.founding >> 20) * 1000))
+    }
 }
 
 /// A chain's folder.

@@ -11,6 +11,7 @@ mod bucket;
 mod inventory;
 mod layout;
 mod merge;
+mod origin;
 mod saver;
 mod sealing;
 mod sequel;
@@ -18,6 +19,7 @@ mod sequel;
 pub use bucket::Bucket;
 pub use inventory::{Choice, Inventory};
 pub use merge::{Merged, Rows, restore, restore_and_read_on};
+pub use origin::Origin;
 pub use saver::{BackupStatus, Saver, Source};
 
 /// Lets a test show that it would notice a mistake. Release builds have none.

@@ -12,8 +12,8 @@ use tidemark_base::{BackupSettings, Plan, Position};
 use tidemark_core::archive::{BaseScan, Company, Coverage, Excerpter, Opening, Seed, Standing, Turn};
 use tidemark_core::{EntryId, Log, LogIndex, View};
 
-use crate::layout::{Base, Chain, Excerpt, Former, Head, Segment, SegmentName, head_name, push_row};
-use crate::{Bucket, Inventory};
+use crate::layout::{Base, Chain, Excerpt, Former, Head, Segment, SegmentName, head_name, history_folder, push_row};
+use crate::{Bucket, Inventory, Origin};
 
 const OBJECT_BYTES: usize = 4 << 20;
 const READ_BYTES: usize = 256 << 10;
@@ -27,8 +27,7 @@ pub trait Source: Send + Sync + 'static {
     fn view(&self) -> Option<Arc<View>>;
     fn log(&self) -> &dyn Log;
     fn is_leader(&self) -> bool;
-    /// Whether its data folder was copied from another.
-    fn is_copy(&self) -> bool;
+    fn origin(&self) -> &Origin;
     fn member(&self) -> u8;
     /// The cluster's id.
     fn history(&self) -> &str;
@@ -56,8 +55,8 @@ pub struct Saver {
     tenure: Option<Tenure>,
     /// The last that was found to end in a gap. An idle site finds that again until it has something to save.
     broken_chain: Option<Chain>,
-    /// The last that was found to have entries which this node's log never had.
-    forked_chain: Option<Chain>,
+    /// What `head` named when it last looked as a follower.
+    watched: Option<SegmentName>,
     base: Option<JoinHandle<anyhow::Result<(Chain, Coverage)>>>,
     base_failure: Option<(Instant, String)>,
 }
@@ -101,7 +100,7 @@ impl Saver {
             head_due: Instant::now(),
             tenure: None,
             broken_chain: None,
-            forked_chain: None,
+            watched: None,
             base: None,
             base_failure: None,
         })
@@ -121,7 +120,14 @@ impl Saver {
     fn follow(&mut self) -> anyhow::Result<()> {
         (self.tenure, self.base_failure, self.status.needs_base) = (None, None, false);
         if self.head_due <= Instant::now() {
-            self.needed_from = self.job.head()?.map_or(LogIndex(0), |head| head.segment.last);
+            let head = self.job.head()?;
+            self.needed_from = head.as_ref().map_or(LogIndex(0), |head| head.segment.last);
+            if let Some(Head { chain, segment, .. }) = head
+                && self.watched.replace(segment).is_some_and(|before| before != segment)
+                && self.job.goes_on_from(segment, self.job.source.log().state()?.last.index).unwrap_or(false)
+            {
+                self.job.source.origin().adopt(&chain);
+            }
             self.head_due = Instant::now() + HEAD_INTERVAL;
         }
         Ok(())
@@ -134,18 +140,19 @@ impl Saver {
             Some(tenure) => (tenure, false),
             None => (self.take_office()?, true),
         };
-        let (standing, before) = (job.synced_standing()?, tenure.head.segment);
+        let (now, standing, before) = (wall_clock(), job.synced_standing()?, tenure.head.segment);
         let is_head_due = self.head_due <= Instant::now();
         // Somebody may have emptied the store, and segments alone are of no use.
         ensure!(is_new || !is_head_due || job.head()?.is_some(), "what the site has saved is gone");
         while tenure.head.segment.last < standing.entry.index {
-            job.save_segment(&mut tenure, &standing)?;
+            job.save_segment(&mut tenure, &standing, now)?;
         }
         if tenure.head.segment == before && is_new {
             return Ok(());
         }
         if is_new || is_head_due {
             job.bucket.put_value(&head_name(job.source.history(), &job.site), &tenure.head)?;
+            job.source.origin().adopt(&tenure.head.chain);
             self.head_due = Instant::now() + HEAD_INTERVAL;
         }
         self.needed_from = tenure.head.segment.last;
@@ -179,9 +186,6 @@ impl Saver {
             let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, follow);
             let applied = self.job.synced_standing()?.entry.index;
             let goes_on = self.job.goes_on_from(segment, applied)?;
-            if source.log().state()?.trimmed.index < segment.last {
-                self.forked_chain = (!goes_on).then(|| chain.clone());
-            }
             if goes_on && let Some(Segment { former, .. }) = bucket.value_if_sound(&chain.segment(segment))? {
                 return Ok(Tenure::new(Head { chain, segment, founding }, former));
             }
@@ -198,7 +202,7 @@ impl Saver {
             let is_behind = applied < segment.last && (has_moved == applied || segment.last <= has_moved);
             ensure!(source.is_leader() && !is_behind, "another member has saved more than this one has");
             ensure!(
-                !source.is_copy() || self.forked_chain.as_ref() != Some(&chain),
+                goes_on || source.origin().may_replace(&chain, segment.last, source.log().state()?.trimmed.index),
                 "this node's data folder is a copy that lacks writes which the site has saved, so it saves nothing over \
                  those. Get them back with `tidemark restore`, or give [backup] another place"
             );
@@ -331,7 +335,8 @@ impl Job {
         }
     }
 
-    fn save_segment(&self, tenure: &mut Tenure, standing: &Standing) -> anyhow::Result<()> {
+    /// The `standing` has all that the site had committed by the wall clock's `now`.
+    fn save_segment(&self, tenure: &mut Tenure, standing: &Standing, now: u64) -> anyhow::Result<()> {
         let Head { chain, segment: previous, .. } = &tenure.head;
         tenure.file.take_if(|(plan, _)| !Arc::ptr_eq(plan, &standing.plan));
         let file = match &tenure.file {
@@ -367,9 +372,12 @@ impl Job {
             tenure.former.extend(old.map(describe).transpose()?.or(last.map(|it| Former { through, ..it })));
         }
         let (saved_at, former) = (Some(wall_clock()), tenure.former.clone());
+        let (placement, is_last) = (&standing.plan.placement, name.last == end);
+        let is_final = is_last && placement.site_ever_named(&self.site).is_some_and(|it| placement.is_retired(it));
+        let whole_at = is_last.then_some(now);
         self.bucket.put_value(
             &chain.segment(name),
-            &Segment { company: standing.company.clone(), file, excerpts, saved_at, former },
+            &Segment { company: standing.company.clone(), file, excerpts, saved_at, former, whole_at, is_final },
         )?;
         // A write succeeds in a bare mount point too. It counts only if it lies beside the one before.
         if self.bucket.is_folder() && *previous != (SegmentName { last: previous.last, ..Default::default() }) {
@@ -420,7 +428,8 @@ impl Job {
             // A clock that jumps ages every base at once, but adds only one. So their count must agree.
             let count = self.settings.keep.div_duration_f64(self.settings.base_every).ceil() as usize;
             let counted = it.base_before(&self.site, count.saturating_add(1));
-            counted.map_or(Ok(()), |counted| it.prune(&self.site, oldest.min(counted)))
+            counted.map_or(Ok(()), |counted| it.prune(&self.site, oldest.min(counted)))?;
+            Ok(self.bucket.delete_unfinished(&format!("{}/{}", history_folder(self.source.history()), self.site))?)
         });
         pruned.unwrap_or_else(|error| tracing::warn!("cannot delete old backups: {}", describe(&error)));
         Ok(base.coverage)

@@ -45,7 +45,7 @@ pub use placement::{
 pub use plan::{FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position, Sequence};
-pub use provenance::Provenance;
+pub use provenance::{Doubt, Provenance};
 pub use retirement::{Retirement, RetirementRequest, RetirementStep};
 pub use scope::Scope;
 pub use scratch::Scratch;

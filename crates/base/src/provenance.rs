@@ -19,24 +19,52 @@ pub struct Provenance {
     /// Where it committed. It is added for a backup, since the id's row gets another position when it is restored.
     #[n(2)]
     pub position: Option<Position>,
+    #[n(3)]
+    pub doubt: Option<Doubt>,
+}
+
+/// Says that a copy which was kept of a lost site's rows may lack some of the transaction's.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Doubt {
+    /// The heir may know better, by its receipts.
+    #[n(0)]
+    AtHeir,
+    /// The id has since been restored into another cluster, which has neither the cuts nor the receipts.
+    #[n(1)]
+    ForGood,
 }
 
 impl Provenance {
+    /// What is left of it in a cluster whose numbers mean something else.
+    pub fn in_other_cluster(self) -> Option<Self> {
+        self.doubt.map(|_| Self { doubt: Some(Doubt::ForGood), parts: BTreeSet::new(), ..self })
+    }
+
     /// The record whose row was written at `position`, as a backup gives it.
     pub fn stamp(record: &[u8], position: Position) -> Vec<u8> {
         Self::replace(record, |it| Some(Self { position: it.position.or(Some(position)), ..it }))
     }
 
+    pub fn of(record: &[u8]) -> Option<Self> {
+        at_field(record)?.decode().ok()
+    }
+
     /// The record with another provenance, if it has one.
     pub fn replace(record: &[u8], replace: impl FnOnce(Self) -> Option<Self>) -> Vec<u8> {
         let replaced = || {
-            let mut decoder = minicbor::Decoder::new(record);
-            decoder.array().ok()?.filter(|&fields| fields > FIELD)?;
-            (0..FIELD).try_for_each(|_| decoder.skip()).ok()?;
+            let mut decoder = at_field(record)?;
             let before = &record[..decoder.position()];
             let new = encoding::encode(&replace(decoder.decode().ok()?));
             Some([before, &new, &record[decoder.position()..]].concat())
         };
         replaced().unwrap_or_else(|| record.to_vec())
     }
+}
+
+fn at_field(record: &[u8]) -> Option<minicbor::Decoder<'_>> {
+    let mut decoder = minicbor::Decoder::new(record);
+    decoder.array().ok()?.filter(|&fields| fields > FIELD)?;
+    (0..FIELD).try_for_each(|_| decoder.skip()).ok()?;
+    Some(decoder)
 }

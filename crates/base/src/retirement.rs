@@ -11,7 +11,8 @@ pub struct Retirement {
     /// One site if it hands over, and any number if they are lost.
     pub heirs: Heirs,
     /// The plan with which the retirement is to end, or for lost sites that with which their gathering is. Only its routes, order, settings and addresses are taken. All
-    /// else comes from the plan in force.
+    /// else comes from the plan in force. For a sealing, its `restored_unaccepted` are the owners that are
+    /// [outrun by a backup](PlacementSpec::outrun_by_backup).
     pub last: Plan,
 }
 
@@ -137,7 +138,8 @@ impl Retirement {
             RetirementStep::Remove => (in_force, present.fold(spec.clone(), |spec, (site, _)| spec.without(site))),
             RetirementStep::Seal => {
                 let heirs = present.map(|(site, heir)| (site.clone(), heir.clone())).collect();
-                (in_force, placement.after_losing(&heirs, remains))
+                let outrun = self.last.placement.spec().restored_unaccepted.clone().unwrap_or_default();
+                (in_force, placement.after_losing(&heirs, remains).outrun_by_backup(&outrun))
             }
             RetirementStep::Gather => (&self.last, self.reordered(spec.with_stream_ends(remains))),
             RetirementStep::Accept => (&self.last, self.reordered(spec.with_loss_accepted())),

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::Encodable;
 use tidemark_base::{
-    Access, Fate, Fragment, OwnerId, Position, Provenance, RequestRecord, Stop, Trace, adapter, encoding,
+    Access, Doubt, Fate, Fragment, OwnerId, Position, Provenance, RequestRecord, Stop, Trace, adapter, encoding,
 };
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
@@ -539,6 +539,9 @@ impl RequestId {
 fn row_at(key: &[u8], access: &mut dyn Access) -> Result<Option<Trace>, Stop> {
     let Some(row) = access.get(key)? else { return Ok(None) };
     let provenance = encoding::decode_first::<Header>(&row.value).ok().and_then(|(header, _)| header.provenance);
+    if provenance.as_ref().is_some_and(|it| it.doubt == Some(Doubt::ForGood)) {
+        return Ok(Some(Trace { position: row.position, record: row.value, fate: Fate::InDoubt }));
+    }
     let restored = provenance.filter(|it| access.placement().owner_of(it.site) != Fragment::of(key).owner);
     let fate = restored.map_or(Ok(Fate::Kept), |it| access.fate_of_restored(key, &it))?;
     Ok(Some(Trace { position: row.position, record: row.value, fate }))

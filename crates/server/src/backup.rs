@@ -1,12 +1,11 @@
 //! The thread that saves this node's site, if the plan in force has a `[backup]`.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_archive::{BackupStatus, Saver, Source};
+use tidemark_archive::{BackupStatus, Origin, Saver, Source};
 use tidemark_base::Plan;
 use tidemark_core::{Input, Leadership, Log, LogIndex, View};
 use tidemark_store::DiskLog;
@@ -20,16 +19,28 @@ use crate::process;
 /// How soon a change of the settings is noticed.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// In the data folder. It describes the folder in which it was first written.
-const ORIGIN: &str = "origin";
+const LAST_STEP_PATIENCE: Duration = Duration::from_secs(3);
+
+static RUNNING: OnceLock<Arc<Backup>> = OnceLock::new();
 
 pub struct Backup {
     config: Arc<Config>,
     mailbox: Arc<Mailbox>,
     views: watch::Receiver<Option<Arc<View>>>,
     log: Arc<DiskLog>,
-    is_copy: bool,
+    origin: Origin,
     status: Mutex<Option<BackupStatus>>,
+    /// Asks for a step at once. What is sent is dropped after that.
+    hurry: mpsc::Sender<oneshot::Sender<()>>,
+}
+
+/// Call it before the node stops. A site that has handed over its rows may never run again, and so saves its last writes now.
+pub async fn save_last_writes() {
+    let is_idle = |it: &Backup| it.view().is_some_and(|view| view.plan().placement.is_retired(it.config.node.site));
+    let (done, outcome) = oneshot::channel();
+    if RUNNING.get().is_some_and(|it| is_idle(it) && it.hurry.send(done).is_ok()) {
+        let _ = tokio::time::timeout(LAST_STEP_PATIENCE, outcome).await;
+    }
 }
 
 /// A site that was left out of a restore would otherwise begin empty, beside others that have copies of its rows.
@@ -43,18 +54,6 @@ pub fn check_restored(config: &Config, data_dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn is_copy(data_dir: &Path) -> std::io::Result<bool> {
-    let (folder, path) = (data_dir.metadata()?, data_dir.join(ORIGIN));
-    let born = folder.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-    let own = format!("{} {}\n", folder.ino(), born.unwrap_or_default().as_nanos());
-    let noted = std::fs::read_to_string(&path).ok().filter(|it| it.ends_with('\n'));
-    if noted.is_none() {
-        // A full disk must not stop the node, and the next start tries again.
-        let _ = std::fs::write(path, &own);
-    }
-    Ok(noted.is_some_and(|it| it != own))
-}
-
 impl Backup {
     pub fn start(
         config: Arc<Config>,
@@ -63,13 +62,15 @@ impl Backup {
         log: Arc<DiskLog>,
         data_dir: &Path,
     ) -> std::io::Result<Arc<Self>> {
-        let is_copy = is_copy(data_dir)?;
-        let backup = Arc::new(Self { config, mailbox, views, log, is_copy, status: Mutex::default() });
+        let origin = Origin::note(data_dir, log.state().map_or(LogIndex(0), |it| it.last.index))?;
+        let (hurry, hurried) = mpsc::channel();
+        let backup = Arc::new(Self { config, mailbox, views, log, origin, status: Mutex::default(), hurry });
+        let _ = RUNNING.set(backup.clone());
         if backup.config.plan.settings.backup.is_some() {
             backup.mailbox.post(Event::Input(Input::BackupNeeds(Some(LogIndex(0)))));
         }
         let own = backup.clone();
-        process::spawn_background("backup", move || own.run())?;
+        process::spawn_background("backup", move || own.run(&hurried))?;
         Ok(backup)
     }
 
@@ -77,7 +78,8 @@ impl Backup {
         self.status.lock().clone()
     }
 
-    fn run(self: Arc<Self>) {
+    fn run(self: Arc<Self>, hurried: &mpsc::Receiver<oneshot::Sender<()>>) {
+        let mut waiting = None;
         let (mut saver, mut stepped_at) = (None::<Saver>, None::<Instant>);
         let mut needed = self.config.plan.settings.backup.as_ref().map(|_| LogIndex(0));
         loop {
@@ -87,7 +89,7 @@ impl Backup {
             };
             saver.take_if(|it| Some(it.settings()) != settings.as_ref());
             let interval = settings.as_ref().map_or(LOOK_INTERVAL, |it| it.every);
-            if saver.is_none() || stepped_at.is_none_or(|at| at.elapsed() >= interval) {
+            if saver.is_none() || waiting.is_some() || stepped_at.is_none_or(|at| at.elapsed() >= interval) {
                 stepped_at = Some(Instant::now());
                 let status = settings.map(|settings| {
                     let site = self.config.plan.placement.site_name(self.config.node.site).to_owned();
@@ -107,7 +109,8 @@ impl Backup {
                 self.report(status);
             }
             let waited = stepped_at.map_or(interval, |at| at.elapsed());
-            std::thread::sleep(interval.saturating_sub(waited).min(LOOK_INTERVAL));
+            drop(waiting);
+            waiting = hurried.recv_timeout(interval.saturating_sub(waited).min(LOOK_INTERVAL)).ok();
         }
     }
 
@@ -136,8 +139,8 @@ impl Source for Backup {
         answer.blocking_recv() == Ok(Leadership::Here)
     }
 
-    fn is_copy(&self) -> bool {
-        self.is_copy
+    fn origin(&self) -> &Origin {
+        &self.origin
     }
 
     fn member(&self) -> u8 {

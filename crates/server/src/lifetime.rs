@@ -56,6 +56,7 @@ impl Lifetime {
             }
         }
         info!("stopping");
+        crate::backup::save_last_writes().await;
         tokio::select! {
             stopped = self.stop() => stopped?,
             () = stop.next() => warn!("told again to stop, so not waiting"),

@@ -264,6 +264,14 @@ impl DataFolder {
     pub fn copy_store_of(&self, other: &Self) -> Result<(), DiskError> {
         let scratch = self.scratch();
         other.store().link_into(&scratch.0)?;
+        // Nodes that shared a file's blocks could not repair each other.
+        for name in files::names_in(&scratch.0)? {
+            let path = scratch.0.join(name);
+            let contents = fs::read(&path).at(&path)?;
+            fs::remove_file(&path).and_then(|()| fs::write(&path, contents)).at(&path)?;
+            files::sync(&path)?;
+        }
+        files::sync(&scratch.0)?;
         self.replace_store(scratch).map(drop)
     }
 

@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
-use tidemark_base::{Formats, Position};
+use bytes::Bytes;
+use tidemark_base::{Formats, Position, encoding};
+use tidemark_core::archive::Replay;
 
-use super::{Choice, Inventory};
-use crate::layout::Segment;
+use super::{Choice, Inventory, Thread};
+use crate::layout::{Segment, pop_row};
+
+const TICK: std::time::Duration = std::time::Duration::from_micros(1);
 
 impl Inventory<'_> {
     /// The last position at or before `limit` that `site` has saved.
@@ -22,6 +26,51 @@ impl Inventory<'_> {
         survivors: &BTreeSet<String>,
     ) -> anyhow::Result<Choice> {
         self.soundly(|it| it.choose_for(lost, survivors))
+    }
+
+    /// Shows the versions in `site`'s backup that are `after` one position and `through` another, each key's in their order. A base
+    /// has no deletions, so it goes from one that is old enough, or else from the earliest that will do.
+    pub fn versions_between(
+        &self,
+        site: &str,
+        (after, through): (Position, Position),
+        mut found: impl FnMut(&[u8], Position, Option<&[u8]>),
+    ) -> anyhow::Result<()> {
+        let newest = self.thread(site, through, None)?;
+        let bases = &self.sites[site][&newest.chain].bases;
+        let from = bases.iter().skip(bases.partition_point(|it| it.0 <= after).saturating_sub(1));
+        let mut threads =
+            from.filter_map(|it| self.thread(site, through, Some(Position::end_of(it.0.tick + TICK))).ok());
+        let is_old = |it: &Thread| it.base.coverage.position <= after;
+        let chain = newest.chain.clone();
+        let thread = threads.find(|it| it.chain == chain && (is_old(it) || self.read_rows(it).is_ok()));
+        let thread = thread.unwrap_or(newest);
+        for part in self.bucket.get_each(chain.parts(&thread.base).into_iter().filter(|_| !is_old(&thread)), 4) {
+            let mut part = part?;
+            while !part.is_empty() {
+                let (key, position, value) = pop_row(&mut part).context("a base is malformed")?;
+                if position > after {
+                    found(&key, position, value.as_deref());
+                }
+            }
+        }
+        let Thread { base, segments, .. } = thread;
+        let (after, mut replay, mut entry) = (after.max(base.coverage.position), Replay::default(), base.entry);
+        let mut take = |excerpt: &Bytes| {
+            replay.take(excerpt, |(key, it)| {
+                if after < it.position && it.position <= through {
+                    found(&key, it.position, it.value.as_deref());
+                }
+            })
+        };
+        base.staged.iter().try_for_each(&mut take)?;
+        let contents = self.bucket.get_each(segments.iter().map(|&it| chain.segment(it)), 16);
+        for (name, contents) in segments.iter().zip(contents) {
+            let Segment { excerpts, .. } = encoding::decode_sharing(&contents?)?;
+            excerpts.iter().filter(|it| it.entry > entry).try_for_each(|it| take(&it.items))?;
+            entry = entry.max(name.last);
+        }
+        Ok(())
     }
 
     fn choose_for(&self, lost: &BTreeMap<String, Position>, survivors: &BTreeSet<String>) -> anyhow::Result<Choice> {

@@ -1,11 +1,11 @@
 //! How far the copies got that were kept of a lost site's rows. A site that holds no such copy cannot see that for itself.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::Loss;
+use super::{Loss, Placement, PlacementSpec};
 use crate::{LayoutId, OwnerId, Position};
 
 /// By lane: the last update that a survivor has had of a stream, where the format in force tells that.
@@ -38,15 +38,42 @@ impl Cut {
     }
 }
 
+impl PlacementSpec {
+    /// A backup has more of the sealed rows of `owners` than their copies, which must therefore stay closed once they are gathered.
+    pub fn outrun_by_backup(&self, owners: &BTreeSet<OwnerId>) -> Self {
+        self.with_losses(self.losses().cloned().map(|mut loss| {
+            loss.outrun.extend(loss.holders.keys().filter(|key| owners.contains(&key.1)));
+            loss
+        }))
+    }
+}
+
+impl Placement {
+    /// Whether the gathered copy of `part` is closed, and lacks exactly those writes of one lost site that its [`Cut`] does not
+    /// cover. Nobody can have written those rows since, so a backup's versions of them can be put on top.
+    pub fn can_be_continued(&self, part: (LayoutId, OwnerId)) -> bool {
+        let key = self.listed(part);
+        let [loss] = Vec::from_iter(self.spec.losses().filter(|it| it.holders.contains_key(&key)))[..] else {
+            return false;
+        };
+        let end = loss.source(key).and_then(|source| loss.ends.as_ref()?.get(&source));
+        let is_plain = [key, part].iter().all(|&it| loss.follows_stream(it)) && !loss.spread.contains_key(&key);
+        end.is_some_and(|it| it.is_clean && !it.is_filled) && is_plain && !loss.is_whole(key)
+    }
+}
+
 impl Loss {
+    fn follows_stream(&self, key: (LayoutId, OwnerId)) -> bool {
+        !self.leftovers.contains_key(&key) && self.fork_beside(key).is_none()
+    }
+
     /// Once the ends are agreed.
     pub(super) fn cuts(&self) -> Option<Cuts> {
         let ends = self.ends.as_ref().filter(|ends| ends.values().any(|end| end.last_updates.0.is_some()))?;
         let cut = |key| {
             let end = self.source(key).and_then(|source| ends.get(&source));
             let is_torn = end.is_some_and(|end| !end.is_clean);
-            let follows_stream = !self.leftovers.contains_key(&key) && self.fork_beside(key).is_none();
-            let through = match end.and_then(|end| end.last_updates.0).filter(|_| follows_stream) {
+            let through = match end.and_then(|end| end.last_updates.0).filter(|_| self.follows_stream(key)) {
                 _ if self.is_whole(key) => [Position::MAX; 2],
                 // The rows of a change of the schema may have come without the stream before them.
                 Some(last) => last.map(|it| if is_torn && it.is_prepared() { Position::MIN } else { it }),

@@ -44,8 +44,12 @@ pub(crate) fn receipt_for_restored(id_key: &[u8]) -> (Bytes, Bytes) {
 impl Run<'_> {
     pub(super) fn own_provenance(&self) -> Option<Provenance> {
         let written = self.writes.fragments().filter(|it| it.table.layout != LayoutId::REQUESTS);
-        let provenance =
-            || Provenance { site: self.site(), parts: written.map(Fragment::placed_as).collect(), position: None };
+        let provenance = || Provenance {
+            site: self.site(),
+            parts: written.map(Fragment::placed_as).collect(),
+            position: None,
+            doubt: None,
+        };
         (self.frontier.changes.course.format >= Format::ELEVEN).then(provenance)
     }
 
@@ -53,7 +57,7 @@ impl Run<'_> {
     pub(super) fn judge_restored(
         &mut self,
         id_key: &[u8],
-        Provenance { site, parts, position }: &Provenance,
+        Provenance { site, parts, position, .. }: &Provenance,
     ) -> Result<Fate, Stop> {
         let (placement, home) = (self.rows.placement, OwnerId(site.0));
         if placement.is_sealed_site(*site) {

@@ -208,6 +208,7 @@ impl Switchboard {
             && !self.is_still_counted_on(peer).await
         {
             tracing::error!(told_by = self.config.name_of(peer), "{retired}");
+            crate::backup::save_last_writes().await;
             crate::process::exit(crate::EXIT_RETIRED);
         }
         connected

@@ -35,6 +35,7 @@ impl Compiler<'_> {
             ("restore_request_ids", 3) if is_ours => {
                 (Operation::RestoreRequestIds, &[Type::Text, names, Type::Bytea.array()?], Type::Void)
             }
+            ("restore_writes", 2) if is_ours => (Operation::RestoreWrites, &[Type::Bytea.array()?; 2], Type::Void),
             _ if !is_builtin_schema(&call.name) => return Ok(None),
             ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
             ("currval", 1) => (Operation::CurrentValue, &[Type::Text], Type::Int8),
@@ -88,6 +89,7 @@ impl Compiler<'_> {
                 | Operation::RestoreSequence
                 | Operation::RestoreCrossings
                 | Operation::RestoreRequestIds
+                | Operation::RestoreWrites
         );
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
         let intrinsic = Intrinsic { operation, sequence, arguments, is_for_identity: self.in_identity_default };

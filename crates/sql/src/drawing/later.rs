@@ -1,5 +1,6 @@
 //! Moves a restored cluster's counters past what the old cluster drew after the restored position.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -13,10 +14,24 @@ use crate::error::Checked;
 #[derive(Default)]
 pub struct LaterDraws {
     restored: BTreeMap<Fragment, Option<Vec<u8>>>,
-    /// The lowest and the highest value of each counter. Those beyond 2^53 are apart, since their `setval` may never have committed.
-    extremes: BTreeMap<(Fragment, bool), [i64; 2]>,
+    /// When each run began, and its lowest and highest value.
+    runs: BTreeMap<Run, (Position, [i64; 2])>,
+    /// By each sequence's counters: the floors that it was given, and when.
+    floors: BTreeMap<TableId, BTreeMap<Position, i64>>,
     /// The last of each sequence, by its counters.
     definitions: BTreeMap<TableId, (Position, Sequence)>,
+}
+
+/// Values that one counter had with no `setval` in between.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Run {
+    counter: Fragment,
+    epoch: u32,
+    floor: Option<i64>,
+    /// A site may draw for a moment more as if it had the earlier floor.
+    side_of_floor: Option<Ordering>,
+    /// Those beyond 2^53 are apart, since their `setval` may never have committed.
+    is_far: bool,
 }
 
 impl LaterDraws {
@@ -30,19 +45,26 @@ impl LaterDraws {
     /// In any order.
     pub fn see_later(&mut self, key: &[u8], position: Position, value: &Bytes) {
         if let Some(sequence) = Sequence::in_row(key, value) {
+            self.floors.entry(sequence.counters).or_default().insert(position, sequence.floor.value);
             if self.definitions.get(&sequence.counters).is_none_or(|(known, _)| *known < position) {
                 self.definitions.insert(sequence.counters, (position, sequence));
             }
         } else if is_counter(key)
-            && let Ok(Stored { counter, skipped, near, .. }) = encoding::decode(value)
+            && let Ok(Stored { counter, epoch, skipped, near, .. }) = encoding::decode(value)
         {
             let counters = [counter, near.and_then(|it| it.0), skipped.map(|it| called(it.last))];
             for value in counters.into_iter().flatten().filter(|it| it.is_called).map(|it| it.value) {
                 let is_far = value.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS;
-                let [low, high] = self.extremes.entry((Fragment::of(key), is_far)).or_insert([value; 2]);
-                (*low, *high) = (value.min(*low), value.max(*high));
+                let (counter, floor) = (Fragment::of(key), self.floor_at(Fragment::of(key).table, position));
+                let run = Run { counter, epoch, floor, side_of_floor: floor.map(|it| value.cmp(&it)), is_far };
+                let (began, [low, high]) = self.runs.entry(run).or_insert((position, [value; 2]));
+                (*began, *low, *high) = (position.min(*began), value.min(*low), value.max(*high));
             }
         }
+    }
+
+    fn floor_at(&self, counters: TableId, position: Position) -> Option<i64> {
+        Some(*self.floors.get(&counters)?.range(..=position).next_back()?.1)
     }
 
     /// Returns the counters that must replace the restored ones, in key order.
@@ -56,9 +78,16 @@ impl LaterDraws {
                 sequence.divided_through = later.divided_through;
             }
             let mut furthest = BTreeMap::new();
-            for (&(fragment, _), values) in self.extremes.iter().filter(|((it, _), _)| it.table == sequence.counters) {
+            for (run, (began, values)) in self.runs.iter().filter(|(it, _)| it.counter.table == sequence.counters) {
+                // It has got beyond the restored bounds by a leap, and has not drawn what lies in between.
+                let is_outside = |value: &i64| !(sequence.min..=sequence.max).contains(value);
+                if self.floor_at(sequence.counters, *began).as_ref().is_some_and(is_outside)
+                    && values.iter().all(is_outside)
+                {
+                    continue;
+                }
                 for &value in values.iter().filter(|&&it| !sequence.is_past(it, sequence.divided_through)) {
-                    let known = furthest.entry(fragment).or_insert(value);
+                    let known = furthest.entry(run.counter).or_insert(value);
                     *known = if sequence.is_past(value, *known) { value } else { *known };
                 }
             }

@@ -9,6 +9,7 @@
 //! - `divided`: the last value of a sequence that has been divided among the sites.
 
 pub mod a4fe59d;
+pub mod last_writes;
 pub mod requests;
 pub mod state;
 

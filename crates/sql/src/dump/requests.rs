@@ -91,7 +91,8 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
     }
 }
 
-/// `tidemark.restore_request_ids(role, ids, records)`. An id that this site has used already stays as it is.
+/// `tidemark.restore_request_ids(role, ids, records)`. An id that this site has used already stays as it is, unless the same record
+/// comes again with its provenance settled.
 pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Access) -> Result<Value> {
     require_administrator(access)?;
     // A change of roles is acknowledged before every site has it, so this is a refusal that may pass.
@@ -101,16 +102,19 @@ pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Ac
     // Only an heir judges an id. To any other site the provenance is that of another cluster, whose numbers mean something else.
     let inherited =
         Vec::from_iter(access.placement().homes_written_by(access.site()).filter(|&it| it != access.site()));
+    let is_unsettled =
+        |record: &[u8]| Provenance::of(record).is_some_and(|it| inherited.contains(&it.site) && it.doubt.is_none());
     for pair in ids.iter().zip(records) {
         let (Value::Text(id), Value::Bytea(record)) = pair else {
             return Err(SqlError::invalid_parameter("a request id and its record cannot be NULL").into());
         };
-        let (mut keys, mut is_used) = (Vec::from_iter(request_keys(owner, serial, id)), false);
+        let amend = |it: Provenance| if inherited.contains(&it.site) { Some(it) } else { it.in_other_cluster() };
+        let (mut keys, mut used) = (Vec::from_iter(request_keys(owner, serial, id)), None);
         for key in &keys {
-            is_used |= access.get(key)?.is_some();
+            used = used.or(access.get(key)?);
         }
-        if !is_used {
-            let record = Provenance::replace(record, |it| inherited.contains(&it.site).then_some(it));
+        let (record, bare) = (Provenance::replace(record, amend), |it: &[u8]| Provenance::replace(it, |_| None));
+        if used.is_none_or(|it| is_unsettled(&it.value) && it.value != record && bare(&it.value) == bare(&record)) {
             access.put(keys.swap_remove(0), record.into())?;
         }
     }

@@ -103,6 +103,7 @@ pub enum Operation {
     RestoreSequence,
     RestoreCrossings,
     RestoreRequestIds,
+    RestoreWrites,
     LocalSite,
     NewRowId,
     FeedCursor,

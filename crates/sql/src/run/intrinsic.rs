@@ -43,6 +43,10 @@ impl<'run> Machine<'run> {
                 let owners = [2, 3].map(|index| values[index].as_array().unwrap_or_default());
                 return self.restore_crossings(text(0), text(1), owners);
             }
+            Operation::RestoreWrites => {
+                let [keys, rows] = [0, 1].map(|index| values[index].as_array().unwrap_or_default());
+                return crate::dump::last_writes::restore(keys, rows, self.access);
+            }
             Operation::RestoreRequestIds => {
                 let [ids, records] = [1, 2].map(|index| values[index].as_array().unwrap_or_default());
                 return crate::dump::requests::restore(text(0), ids, records, self.access);

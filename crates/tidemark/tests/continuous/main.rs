@@ -150,9 +150,11 @@ fn a_damaged_or_missing_object_is_named_and_nothing_is_made() {
     // One that was saved meanwhile would leave fewer segments to read.
     saving.objects("A", "base").iter().skip(3).for_each(|path| std::fs::remove_file(path).unwrap());
     let mut named = 0;
+    let damage =
+        |path: &Path, whole: &[u8]| std::fs::write(path, [&whole[..8], &[!whole[8]], &whole[9..]].concat()).unwrap();
     for path in ["log", "rows", "base", "file"].iter().flat_map(|kind| saving.objects("A", kind)) {
         let (whole, name) = (std::fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
-        std::fs::write(&path, [&whole[..8], &[!whole[8]], &whole[9..]].concat()).unwrap();
+        damage(&path, &whole);
         if !cluster.command(&format!("restore {} --check", saving.url)).output().unwrap().status.success() {
             cluster.check_fails(&restore, &format!("{name}: it is damaged"));
             let is_last = Some(&path) == saving.objects("A", "log").last();
@@ -168,6 +170,12 @@ fn a_damaged_or_missing_object_is_named_and_nothing_is_made() {
         std::fs::write(&path, whole).unwrap();
     }
     assert!(named >= 5, "{named}");
+    let manifests = Vec::from_iter(saving.objects("A", "base").into_iter().map(|it| (std::fs::read(&it).unwrap(), it)));
+    manifests.iter().for_each(|(whole, path)| damage(path, whole));
+    let newest = manifests.last().unwrap().1.file_name().unwrap().to_str().unwrap();
+    cluster.check_fails(&restore, &format!("{newest}: it is damaged"));
+    assert!(!cluster.path("new/nodes").exists());
+    manifests.iter().for_each(|(whole, path)| std::fs::write(path, whole).unwrap());
     cluster.run(&restore);
 }
 

@@ -61,6 +61,15 @@ pub struct Manifest {
     pub guesses: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub request_ids: Vec<RequestIds>,
+    /// By lost site: the file with its [last writes](super::last_writes), if this was extracted from a continuous backup.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub last_writes: BTreeMap<String, String>,
+    /// The owners of which those have some that no copy has.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub ahead_of_copies: BTreeSet<String>,
+    /// Microseconds from the backup to the restore. They pass faster than versions grow, and so keep two restores' apart.
+    #[serde(skip)]
+    pub age: u64,
 }
 
 /// How far one site had got in a sequence. A counter is a value, and whether that had been drawn.
@@ -185,6 +194,9 @@ impl Manifest {
             flaws,
             guesses,
             request_ids,
+            last_writes: BTreeMap::new(),
+            ahead_of_copies: BTreeSet::new(),
+            age: 0,
         })
     }
 
@@ -319,7 +331,7 @@ impl Manifest {
     pub fn parts_of(&self, table: &Table) -> anyhow::Result<TableParts> {
         let definition =
             self.definitions("table").find(|one| one.name == table.name).context("it has no definition")?;
-        Ok(TableParts::of(&definition.statement, table.version_base.saturating_add(VERSION_STEP))?)
+        Ok(TableParts::of(&definition.statement, table.version_base.saturating_add(VERSION_STEP + self.age))?)
     }
 
     pub fn summary(&self) -> String {
@@ -336,7 +348,8 @@ impl Manifest {
     }
 
     fn files(&self) -> impl Iterator<Item = &str> {
-        std::iter::once(MANIFEST).chain(self.tables.iter().map(|table| table.file.as_str()))
+        let files = self.tables.iter().map(|table| &table.file).chain(self.last_writes.values());
+        std::iter::once(MANIFEST).chain(files.map(String::as_str))
     }
 }
 

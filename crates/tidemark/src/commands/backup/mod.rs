@@ -5,6 +5,7 @@
 mod a4fe59d;
 pub(super) mod continuous;
 mod doubts;
+pub(super) mod last_writes;
 pub(super) mod manifest;
 mod owners;
 mod pages;

@@ -100,7 +100,7 @@ impl Rebuild<'_, Cluster> {
     /// Comes after the roles. `postponed` is from [`postpone_logins`].
     pub(super) fn request_ids(&mut self, backup: &Path, postponed: &[String]) -> anyhow::Result<()> {
         // Any other role is listed as missing already.
-        let roles = restore(self.manifest, backup, None, &mut self.destination)?;
+        let roles = restore(self.manifest, backup, None, None, &mut self.destination)?;
         for role in postponed.iter().filter(|role| roles.contains(role.as_str())) {
             self.define_or_list(&format!("role {role}"), &format!("ALTER ROLE {} LOGIN", tidemark_sql::quoted(role)))?;
         }
@@ -108,12 +108,16 @@ impl Rebuild<'_, Cluster> {
     }
 }
 
+/// Gives the record that is to replace one which has been restored, or `None` to leave that.
+type Amend<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
+
 /// Restores the ids that some sites answered for, or else all. Of equal ids, that of the first site is kept.
 /// Returns the cluster's roles. The ids of any others are left out.
 pub fn restore(
     manifest: &Manifest,
     backup: &Path,
     only_of: Option<&[String]>,
+    amend: Option<Amend>,
     cluster: &mut Cluster,
 ) -> anyhow::Result<BTreeSet<String>> {
     let schema = State(cluster.read(SCHEMA_QUERY)?);
@@ -126,21 +130,31 @@ pub fn restore(
         let topology = &cluster.topology;
         let mut targets = BTreeSet::from_iter([site, owner].into_iter().flat_map(|name| topology.writers(name)));
         targets.retain(|target| topology.sites.contains(target));
-        if targets.is_empty() {
+        if targets.is_empty() && amend.is_none() {
             note!("warning: the request ids of {owner} are left out, since this cluster has no such site");
         }
         for target in targets {
-            let sent = send(&backup.join(file), &roles, &target, cluster);
+            let sent = send(&backup.join(file), &roles, &target, amend, cluster);
             sent.with_context(|| format!("cannot restore the request ids of {owner} at {target}"))?;
         }
     }
     Ok(roles)
 }
 
-fn send(path: &Path, roles: &BTreeSet<String>, site: &str, cluster: &Cluster) -> anyhow::Result<()> {
+fn send(
+    path: &Path,
+    roles: &BTreeSet<String>,
+    site: &str,
+    amend: Option<Amend>,
+    cluster: &Cluster,
+) -> anyhow::Result<()> {
     let (runtime, mut writer) = (Runtime::new()?, Writer::new(cluster.endpoints.direct(site)?, 0));
     for line in BufReader::new(File::open(path)?).lines() {
-        let Batch { role, ids } = serde_json::from_str(&line?)?;
+        let Batch { role, mut ids } = serde_json::from_str(&line?)?;
+        if let Some(amend) = amend {
+            let amended = |text: &str| Some(format!("\\x{}", hex::encode(amend(&hex::decode(text.get(2..)?).ok()?)?)));
+            ids = ids.into_iter().filter_map(|(id, record)| Some((id, amended(&record)?))).collect();
+        }
         let statement = format!(
             "SELECT tidemark.restore_request_ids({}, {}, {})",
             literal(&role),
@@ -148,7 +162,7 @@ fn send(path: &Path, roles: &BTreeSet<String>, site: &str, cluster: &Cluster) ->
             array(ids.iter().map(|(_, record)| literal(record)), "bytea")
         );
         let id = cluster.progress.request_id(&format!("{site} {statement}"));
-        if roles.contains(role.as_str()) && !cluster.progress.is_done(&id) {
+        if !ids.is_empty() && roles.contains(role.as_str()) && !cluster.progress.is_done(&id) {
             runtime.block_on(writer.write(&id, &statement, &[]))?;
             cluster.progress.note_done(&id)?;
         }

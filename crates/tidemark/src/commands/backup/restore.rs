@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use tidemark_base::Position;
 use tidemark_harness::{Endpoints, Failure, Row, Topology, Writer};
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tidemark_sql::{ConstraintParts, TableParts};
@@ -140,6 +141,8 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     }
     torn.retain(|owner| topology.owners().any(|known| known == owner));
     let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position))?;
+    let now = u64::try_from(jiff::Timestamp::now().as_microsecond())?;
+    manifest.age = progress.keep_age(now.abs_diff(manifest.position.parse::<Position>()?.tick.0))?;
     let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =
         Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };

@@ -68,6 +68,8 @@ enum Note {
     Done(String),
     /// The identities of the tables that a restore has made, by name.
     Tables(BTreeMap<String, String>),
+    /// That of the backup when a restore began.
+    Age(u64),
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ struct Known {
     parts: BTreeMap<(String, String, u64), Part>,
     done: HashSet<String>,
     tables: BTreeMap<String, String>,
+    age: u64,
 }
 
 impl Progress {
@@ -147,6 +150,14 @@ impl Progress {
         self.note(Note::Tables(tables), true)
     }
 
+    /// Notes `age`, unless an earlier run has noted one. Returns the one that holds.
+    pub fn keep_age(&self, age: u64) -> anyhow::Result<u64> {
+        if self.known().age == 0 && self.known().done.is_empty() {
+            self.note(Note::Age(age), true)?;
+        }
+        Ok(self.known().age)
+    }
+
     pub fn finish(&self) -> anyhow::Result<()> {
         fs::remove_file(&self.path).with_context(|| format!("all is loaded, but {} remains", self.path.display()))
     }
@@ -211,6 +222,7 @@ impl Known {
         match note {
             Note::Part(part) => drop(self.parts.insert((part.job.clone(), part.site.clone(), part.rows.start), part)),
             Note::Done(request_id) => drop(self.done.insert(request_id)),
+            Note::Age(age) => self.age = age,
             Note::Tables(tables) => self.tables.extend(tables),
         }
     }

@@ -6,14 +6,15 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use tidemark_base::{Cut, Doubt, LayoutId, OwnerId, Placement, Provenance, SiteId};
 use tidemark_harness::Topology;
 use tidemark_sql::ConstraintParts;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
 use crate::commands::backup::manifest::{Manifest, Table};
-use crate::commands::backup::requests;
 use crate::commands::backup::restore::Cluster;
 use crate::commands::backup::schema::Destination;
+use crate::commands::backup::{last_writes, requests};
 use crate::commands::load::{CannotResume, Loaded, Progress};
 use crate::local::Folder;
 use crate::output::say;
@@ -65,10 +66,60 @@ impl Backup {
         mut owners: Vec<String>,
     ) -> anyhow::Result<()> {
         owners.insert(0, site.to_owned());
-        let path = folder.endpoints_file().with_file_name(format!("retire-{site}.requests"));
+        let path = beside(folder, site, "requests");
         let mut cluster = Cluster::new(folder.endpoints()?, survivors, Progress::open(&path, "request ids")?)?;
-        requests::restore(&self.manifest, &self.path, Some(&owners), &mut cluster)?;
+        requests::restore(&self.manifest, &self.path, Some(&owners), None, &mut cluster)?;
         cluster.progress.finish()
+    }
+
+    /// The owners whose copies must stay closed until they have its [last writes](last_writes).
+    pub fn ahead_of_copies(&self, placement: &Placement) -> BTreeSet<OwnerId> {
+        self.manifest.ahead_of_copies.iter().filter_map(|name| placement.owner_named(name)).collect()
+    }
+
+    /// Whether it brings the gathered copy of `part` as far as the lost site has saved.
+    pub fn continues(&self, placement: &Placement, lost: SiteId, part: (LayoutId, OwnerId)) -> bool {
+        self.manifest.last_writes.contains_key(placement.site_name(lost)) && placement.can_be_continued(part)
+    }
+
+    /// Does that, and then settles the request ids that are later than some copy: either all their rows are there now, or they stay
+    /// in doubt, also in any backup of the heir.
+    pub fn continue_copies(
+        &self,
+        folder: &Folder,
+        survivors: Topology,
+        site: &str,
+        placement: &Placement,
+    ) -> anyhow::Result<()> {
+        let mut cluster = self.resume(folder, survivors, site)?;
+        for (lost, file) in &self.manifest.last_writes {
+            let count = last_writes::restore(&self.path.join(file), placement, &cluster);
+            if let count @ 1.. = count.with_context(|| format!("cannot load the last writes of {lost}"))? {
+                say!("Loaded {count} writes of {lost} that its copies lacked from the backup.");
+            }
+        }
+        let settle = |record: &[u8]| {
+            let Provenance { site, parts, position, doubt: None } = Provenance::of(record)? else { return None };
+            let lacks_it = |cut: Cut| cut.has_copy && !position.is_some_and(|it| cut.covers(it));
+            let mut lacking = parts.into_iter().filter(|&it| placement.cut(site, it).is_some_and(lacks_it)).peekable();
+            lacking.peek()?;
+            let doubt = (!lacking.all(|part| self.continues(placement, site, part))).then_some(Doubt::AtHeir);
+            Some(Provenance::replace(record, |it| doubt.map(|_| Provenance { doubt, ..it })))
+        };
+        requests::restore(&self.manifest, &self.path, None, Some(&settle), &mut cluster).map(drop)
+    }
+
+    fn resume(&self, folder: &Folder, survivors: Topology, site: &str) -> anyhow::Result<Cluster> {
+        let path = beside(folder, site, "progress");
+        let progress = Progress::open(&path, &self.manifest.position).map_err(|error| {
+            let advice = format!(
+                "rows may have been loaded from another backup. To use this one, delete them at the heir after \
+                 `SET {USE_UNACCEPTED_ROWS} = on`, and then remove {}",
+                path.display()
+            );
+            if error.is::<CannotResume>() { anyhow!(advice) } else { error }
+        })?;
+        Cluster::new(folder.endpoints()?, survivors, progress)
     }
 
     /// Loads each of `wanted`, a table with an owner, unless an earlier run has. The progress file is kept for that reason.
@@ -85,16 +136,8 @@ impl Backup {
         wanted: &[(String, String)],
         version_step: u64,
     ) -> anyhow::Result<()> {
-        let beside = |extension: &str| folder.endpoints_file().with_file_name(format!("retire-{site}.{extension}"));
-        let progress = Progress::open(&beside("progress"), &self.manifest.position).map_err(|error| {
-            let advice = format!(
-                "rows may have been loaded from another backup. To use this one, delete them at the heir after \
-                 `SET {USE_UNACCEPTED_ROWS} = on`, and then remove {}",
-                beside("progress").display()
-            );
-            if error.is::<CannotResume>() { anyhow!(advice) } else { error }
-        })?;
-        let mut cluster = Cluster::new(folder.endpoints()?, survivors, progress)?;
+        let beside = |extension: &str| beside(folder, site, extension);
+        let mut cluster = self.resume(folder, survivors, site)?;
         let present = cluster.schema()?;
         let owners_in = |table: &Table| {
             let names = present.tables.iter().filter(|now| is_same(table, now)).chain([table]).map(|it| &it.name);
@@ -271,6 +314,10 @@ impl Backup {
         std::fs::remove_file(scratch)?;
         Ok(file)
     }
+}
+
+fn beside(folder: &Folder, site: &str, extension: &str) -> PathBuf {
+    folder.endpoints_file().with_file_name(format!("retire-{site}.{extension}"))
 }
 
 fn is_same(one: &Table, other: &Table) -> bool {

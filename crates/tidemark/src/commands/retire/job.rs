@@ -1,11 +1,12 @@
 //! Takes one retirement to its end: that of some lost sites, or of one that hands over.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::{
-    Heirs, Lineage, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
+    Heirs, Lineage, OwnerId, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
 };
 use tidemark_harness::Topology;
 use tidemark_plan::Cluster;
@@ -267,13 +268,22 @@ impl Job {
             self.load_request_ids(outlook).await?;
         }
         let has_sequel = step != RetirementStep::Seal || self.backup.is_none();
-        let request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel };
+        let mut request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel };
+        let (last, outrun) = (&mut request.retirement.last, self.outrun_by_backup(outlook));
+        if step == RetirementStep::Seal && !outrun.is_empty() {
+            let spec = PlacementSpec { restored_unaccepted: Some(outrun), ..last.placement.spec().clone() };
+            last.placement = Placement::new(spec);
+        }
         let Err(error) = progress::begin_retirement(&outlook.survivors, &outlook.standing, &request).await else {
             return Ok(());
         };
         // The site that was asked may have learned only now that the log had gone on.
         let (_, now) = ask_others(&self.folder, &self.heirs).await?;
         if now.highest_number > outlook.standing.highest_number { Ok(()) } else { Err(error) }
+    }
+
+    pub fn outrun_by_backup(&self, outlook: &Outlook) -> BTreeSet<OwnerId> {
+        self.backup.iter().flat_map(|it| it.ahead_of_copies(&outlook.standing.in_force.placement)).collect()
     }
 
     /// Waits until a change has ended, or the next has begun. A handover never turns into a loss by itself, since the operator was
@@ -305,6 +315,11 @@ impl Job {
 
     /// Loads the rows that no site had a copy of, and makes sure that those which may be incomplete break no constraint.
     async fn mend(&self, outlook: &Outlook, losses: &Losses, may_accept: bool) -> anyhow::Result<()> {
+        let placement = outlook.standing.in_force.placement.clone();
+        self.with_backup(outlook, move |it, folder, survivors, site| {
+            it.continue_copies(folder, survivors, site, &placement)
+        })
+        .await?;
         if !losses.uncopied.is_empty() {
             let wanted = losses.uncopied.clone();
             let rise = outlook.standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);

@@ -47,6 +47,13 @@ impl Losses {
                     Some(source) if loss.is_whole(key) => {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))
                     }
+                    Some(source)
+                        if let Some(backup) = backup.filter(|it| it.continues(&placement, loss.site, key))
+                            && let Some(position) = backup.position_of(table, name) =>
+                    {
+                        let line = format!("{rows}: from the copy at {source}, and from the backup up to {position}");
+                        losses.incomplete.push(line);
+                    }
                     Some(source) if let Some(other) = loss.fork_beside(key) => losses.incomplete.push(format!(
                         "{rows}: from the copy at {source}. {} may have had other updates, from before or after the site went \
                          back to an older disk, and those to these rows are LOST",

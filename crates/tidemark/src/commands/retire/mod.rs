@@ -26,7 +26,7 @@ use tidemark_base::{Heirs, Stage};
 use self::from_backup::Backup;
 use self::job::Job;
 use super::apply::standing::leaders;
-use crate::commands::backup::continuous::lost_port::{extract_sites, extracted_folder, note_of_copies};
+use crate::commands::backup::continuous::lost_port::{extract_sites, extracted_folder, note_copies, note_of_copies};
 use crate::local::{Folder, FolderArgument};
 use crate::output::say;
 use crate::survey::Roster;
@@ -160,7 +160,14 @@ impl Arguments {
     }
 
     async fn open_backup(&self, folder: &Folder, lost: &Heirs) -> anyhow::Result<Option<Arc<Backup>>> {
-        let Some(mut path) = self.backup.clone() else { return Ok(None) };
+        let Some(mut path) = self.backup.clone() else {
+            // A later run may be given the URL.
+            if !lost.is_empty() && folder.roster()?.cluster.settings.backup.is_some() {
+                let aim = job::ask_others(folder, lost).await?.1.aim;
+                note_copies(folder, &Vec::from_iter(lost.keys().cloned()), &aim.placement).await?;
+            }
+            return Ok(None);
+        };
         if let Some(url) = path.to_str().filter(|it| it.contains("://")) {
             if lost.is_empty() {
                 return Ok(None);

@@ -13,7 +13,8 @@ use crate::output::{note, say};
 impl Job {
     pub async fn preview(&mut self, outlook: &Outlook) -> anyhow::Result<()> {
         let (standing, sites, roster) = (&outlook.standing, list(self.heirs.keys()), self.folder.roster()?);
-        let (placement, spec) = (&standing.in_force.placement, standing.in_force.placement.spec());
+        let (placement, outrun) = (&standing.in_force.placement, self.outrun_by_backup(outlook));
+        let spec = placement.spec();
         let advice_of = async |site| leaders(roster.members_of(site)).await.pop().map(|(_, it)| it.core.advice);
         let present = || self.heirs.iter().filter_map(|(name, heir)| Some((placement.site_named(name)?, name, heir)));
         let gathered = match outlook.step {
@@ -51,10 +52,7 @@ impl Job {
                         );
                         continue;
                     }
-                    say!(
-                        "No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir."
-                    );
-                    say!("All that it has committed and that has reached no other site will be LOST.");
+                    show_loss(site, heir, !outrun.is_empty());
                     show_inheritance(spec, site, heir);
                     match advice_of(site).await {
                         Some(Some(advice)) => note!("warning: {site} is running: {advice}"),
@@ -76,7 +74,7 @@ impl Job {
                 }
                 let (heirs, remains) =
                     (present().map(|(_, site, heir)| (site.clone(), heir.clone())), remains(outlook).await?);
-                placement.after_losing(&heirs.collect(), &remains).with_stream_ends(&remains)
+                placement.after_losing(&heirs.collect(), &remains).outrun_by_backup(&outrun).with_stream_ends(&remains)
             }
             Some(RetirementStep::Gather) => {
                 say!("{sites} has been removed, and its rows have yet to be gathered.");
@@ -92,6 +90,12 @@ impl Job {
         self.shown.show();
         Ok(())
     }
+}
+
+fn show_loss(site: &str, heir: &str, is_backup_ahead: bool) {
+    let nor_backup = if is_backup_ahead { " nor the backup" } else { "" };
+    say!("No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir.");
+    say!("All that it has committed and that has reached no other site{nor_backup} will be LOST.");
 }
 
 /// What else the site's applications may need at its heir.

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tidemark_archive::{Bucket, Inventory};
-use tidemark_base::{Placement, Position};
+use tidemark_base::{Format, Fragment, Placement, Position, SiteId, encoding};
 
 use super::extract::{Wanted, extract};
 use super::point::shown;
+use crate::commands::backup::last_writes::LastWrites;
 use crate::commands::backup::manifest::SUMS;
 use crate::local::Folder;
 use crate::output::note;
@@ -17,11 +18,8 @@ use crate::survey::ask_each;
 /// A lost site has been silent for twice this. A copy that is newer does not wait for it, as on a backedge with no fence.
 const STALLED_MS_MIN: u64 = 1500;
 
-/// A copy that waits for lost sites.
-struct Stalled {
-    writers: Vec<String>,
-    through: Position,
-}
+/// The lost sites that a copy waits for, and how far it is complete.
+type Stalled = (Vec<String>, Position);
 
 /// Where the rows of these sites are extracted to. They are not encrypted there, so it goes as soon as no run can need it.
 pub fn extracted_folder<'a>(folder: &Folder, sites: impl Iterator<Item = &'a String>) -> PathBuf {
@@ -51,44 +49,64 @@ pub async fn extract_sites(
     let owners = aim.owners().filter(|&owner| aim.writers(owner).iter().all(is_lost));
     let owners = owners.chain(aim.spec().losses().flat_map(|loss| loss.holders.keys()).map(|&(_, owner)| owner));
     let owners = Vec::from_iter(owners.map(|owner| aim.owner_name(owner).to_owned()));
-    let (copies, dir) = (stalled_copies(folder, &sites).await?, folder.path.clone());
+    let may_close = note_copies(folder, &sites, aim).await? >= Format::ELEVEN;
     let (url, history) = (url.to_owned(), folder.cluster_id()?.context("the cluster has no id")?);
+    let (dir, aim) = (folder.path.clone(), aim.clone());
     let work = move || {
         let bucket = Bucket::open(&url, key_file)?;
         let mut inventory = Inventory::take(&bucket, &history)?;
         let end_of = |site: &String| inventory.reached_by(site, Position::MAX);
         let (mut lost, mut with_request_ids) = (BTreeMap::new(), true);
-        for site in &sites {
-            let saved = end_of(site).with_context(|| format!("{url} has nothing from this cluster's {site}"))?;
-            // The copies no longer tell once the site has been removed.
-            let noted = note_of_copies(&dir, site);
-            if unremoved.contains(site) {
-                // An earlier release does not tell a group's writers apart. Its copy is taken to end where the first of them did.
-                let is_own = |copy: &&Stalled| copy.writers.iter().min_by_key(|it| end_of(it)) == Some(site);
-                let ends = copies.iter().filter_map(|of_node| of_node.iter().filter(is_own).map(|it| it.through).min());
-                std::fs::write(&noted, ends.max().map_or(saved, |end| end.min(saved)).to_string())?;
-            }
-            let copied = std::fs::read_to_string(&noted).ok().and_then(|text| text.parse().ok());
-            let position = copied.unwrap_or(saved);
-            if saved.tick.since(position.tick).as_secs() >= 1 {
+        let (mut last_writes, mut ahead_of_copies) = (BTreeMap::new(), BTreeSet::new());
+        for name in &sites {
+            let saved = end_of(name).with_context(|| format!("{url} has nothing from this cluster's {name}"))?;
+            let site = aim.site_ever_named(name).context("there is no such site")?;
+            let noted = std::fs::read(note_of_copies(&dir, name)).ok();
+            let copies: Option<Vec<Vec<Stalled>>> = noted.and_then(|it| encoding::decode(&it).ok());
+            with_request_ids &= copies.is_some();
+            // An earlier release does not tell a group's writers apart. Its copy is taken to end where the first of them did.
+            let is_own = |(writers, _): &&Stalled| writers.iter().min_by_key(|it| end_of(it)) == Some(name);
+            let end_at = |of_node: &Vec<Stalled>| of_node.iter().filter(is_own).map(|it| it.1.min(saved)).min();
+            let ends = BTreeSet::from_iter(copies.iter().flatten().filter_map(end_at));
+            let [least, furthest] = [ends.first(), ends.last()].map(|end| end.copied().unwrap_or(saved));
+
+            let mut ahead = LastWrites { placement: &aim, site, between: (furthest, saved) }.fragments(&inventory)?;
+            ahead.retain(|&it| has_copy(&aim, site, it));
+            let stays_closed = |&it: &Fragment| match unremoved.contains(name) {
+                true => may_close,
+                false => aim.loss_of_rows(it).is_some_and(|loss| loss.outrun.contains(&aim.key_of(it))),
+            };
+            // Or else a later request id would say of a transaction that it is there, although a copy that is open lacks it.
+            let position = if ahead.iter().all(stays_closed) { saved } else { furthest };
+            if position == saved {
+                ahead_of_copies.extend(ahead.iter().map(|it| aim.owner_name(it.owner).to_owned()));
+            } else {
                 note!(
-                    "warning: the backup of {site} goes on to {}, past the other sites' copies. Only what is up to {} is \
-                     loaded, so that all tables agree. `tidemark restore URL --table` shows the rest.",
+                    "warning: the backup of {name} goes on to {}, past the other sites' copies. Only what is up to {} is \
+                     loaded, since {}. `tidemark restore URL --table` shows the rest.",
                     shown(saved),
-                    shown(position)
+                    shown(position),
+                    if may_close { "the first run had no --backup" } else { "the cluster has yet to be upgraded" }
                 );
             }
-            with_request_ids &= copied.is_some();
-            lost.insert(site.clone(), position);
+            last_writes.insert(name, LastWrites { placement: &aim, site, between: (least, position) });
+            lost.insert(name.clone(), position);
         }
         let choice = inventory.salvage(&lost, &survivors).context(
             "the backup cannot be read far enough. If another site is behind with its saving, let it catch up, and run this again",
         )?;
         if !with_request_ids {
-            note!("warning: no request id is loaded, since the first run had no --backup.");
+            note!("warning: no request id is loaded, since the first run was made from another folder.");
         }
         let wanted = Wanted::Lost { owners: &owners, survivors: &survivors, with_request_ids };
-        extract(&bucket, &choice, &wanted, &out)?.seal(&out)?;
+        let mut manifest = extract(&bucket, &choice, &wanted, &out)?;
+        for (name, writes) in last_writes.into_iter().filter(|(_, it)| may_close && it.between.0 < it.between.1) {
+            let file = format!("last-writes-{}.txt", writes.site.0);
+            writes.save(&inventory, &out.join(&file))?;
+            manifest.last_writes.insert(name.clone(), file);
+        }
+        manifest.ahead_of_copies = ahead_of_copies;
+        manifest.seal(&out)?;
         Ok(out)
     };
     let (done, outcome) = tokio::sync::oneshot::channel();
@@ -96,13 +114,21 @@ pub async fn extract_sites(
     outcome.await?
 }
 
-/// Each surviving node's. They show how far it has the lost sites' streams. Nothing is loaded past the furthest, since a later
-/// request id would say of a transaction that it is there although a table that counts as whole lacks it.
-async fn stalled_copies(folder: &Folder, sites: &[String]) -> anyhow::Result<Vec<Vec<Stalled>>> {
+fn has_copy(placement: &Placement, lost: SiteId, rows: Fragment) -> bool {
+    match placement.has_site(lost) {
+        true => placement.holding(lost, rows).is_some_and(|it| !it.audience.is_empty()),
+        false => placement.loss_of_rows(rows).is_some_and(|it| !it.holders[&placement.key_of(rows)].is_empty()),
+    }
+}
+
+/// Notes each surviving node's stalled copies, which no longer tell how far they go once the lost `sites` have been removed.
+/// Returns the format that is in force.
+pub async fn note_copies(folder: &Folder, sites: &[String], aim: &Placement) -> anyhow::Result<Format> {
     let roster = folder.roster()?;
     let survivors = roster.members.iter().filter(|member| !sites.contains(&member.site));
     let statuses = ask_each(survivors, |member| async move { member.admin.status().await.ok() }).await;
-    let mut all = Vec::new();
+    let format = statuses.iter().flatten().map(|it| it.core.format).max().unwrap_or_default();
+    let mut all = Vec::<Vec<Stalled>>::new();
     for status in statuses.into_iter().flatten() {
         let mut of_node = Vec::new();
         for copy in status.core.copies.iter().filter(|it| it.lag_ms >= STALLED_MS_MIN) {
@@ -113,13 +139,16 @@ async fn stalled_copies(folder: &Folder, sites: &[String]) -> anyhow::Result<Vec
             }
             if copy.awaited.is_empty() {
                 let writers = roster.cluster.writers(&copy.owner).into_iter().filter(|writer| sites.contains(writer));
-                of_node.push(Stalled { writers: writers.cloned().collect(), through });
+                of_node.push((writers.cloned().collect(), through));
             }
             for (writer, it) in copy.awaited.iter().filter(|(_, it)| it.lag_ms >= STALLED_MS_MIN) {
-                of_node.push(Stalled { writers: vec![writer.clone()], through: it.complete_through.parse()? });
+                of_node.push((vec![writer.clone()], it.complete_through.parse()?));
             }
         }
         all.push(of_node);
     }
-    Ok(all)
+    for site in sites.iter().filter(|site| aim.site_named(site).is_some()) {
+        std::fs::write(note_of_copies(&folder.path, site), encoding::encode(&all))?;
+    }
+    Ok(format)
 }

@@ -39,7 +39,7 @@ pub struct Arguments {
     without: Vec<String>,
 
     /// Bring back only this table, into the running cluster in DIR
-    #[arg(long, requires = "new_name", conflicts_with_all = ["check", "no_start", "write_cluster", "node", "without"])]
+    #[arg(long, requires = "new_name", conflicts_with_all = ["check", "no_start", "write_cluster", "node"])]
     table: Option<String>,
 
     /// The name of the new table that gets its rows

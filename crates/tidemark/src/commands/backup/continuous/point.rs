@@ -48,13 +48,22 @@ impl Point {
                 "this cluster's positions were {lead} s ahead of a site's clock, so they do not tell the time; give --until a position"
             );
         }
+        if is_time && let Some(belated) = inventory.first_belated(&choice)? {
+            let earlier = belated.previous();
+            crate::output::note!(
+                "note: a site's clock trailed, so the restore ends earlier, before what that committed after the time."
+            );
+            choice = inventory
+                .choose_sound(earlier, without)
+                .with_context(|| format!("cannot restore to {}", shown(earlier)))?;
+        }
         if until.is_none() {
             warn_of_laggards(&inventory, position);
         }
         let ends = if with_sequences { inventory.ends_after(&choice) } else { Vec::new() };
         inventory.extend(&mut choice, &ends);
         let now = Tick(Timestamp::now().as_microsecond().try_into()?);
-        let age = now.0.saturating_sub(inventory.beginning().unwrap_or(position).tick.0);
+        let age = now.0.saturating_sub(inventory.beginning()?.unwrap_or(position.tick).0);
         Ok(Self { history: history.into(), generation: histories.len().try_into()?, age, choice, ends })
     }
 }

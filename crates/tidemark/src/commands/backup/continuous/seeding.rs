@@ -45,8 +45,7 @@ pub fn fill(
         let mut receipts = Vec::new();
         for (key, value) in &mut rows {
             if let Some(record) = value.as_mut().filter(|_| Fragment::of(key).is_requests()) {
-                // It speaks of the cluster that was backed up.
-                *record = Provenance::replace(record, |_| None).into();
+                *record = Provenance::replace(record, Provenance::in_other_cluster).into();
                 receipts.push(Seed::receipt_for(key));
             }
         }

@@ -12,7 +12,7 @@ use crate::commands::backup::restore::Cluster;
 use crate::commands::backup::schema::Destination;
 use crate::commands::load::Progress;
 use crate::local::Folder;
-use crate::output::say;
+use crate::output::{note, say};
 
 pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder: &Folder) -> anyhow::Result<()> {
     let (old, new) = (qualified_name(old)?, qualified_name(new)?);
@@ -45,5 +45,8 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
     let rows = work();
     let _ = std::fs::remove_dir_all(&scratch);
     say!("{new} has the {} rows that {old} had at {}.", rows?, shown(point.choice.position));
+    for site in &point.choice.incomplete {
+        note!("warning: it lacks what {site} wrote after its backup ended.");
+    }
     Ok(())
 }

@@ -1,0 +1,54 @@
+//! Compares positions with the wall clocks, which they may run ahead of or trail.
+
+use tidemark_base::{Fragment, Position, encoding};
+use tidemark_wire::stream::Item;
+
+use super::{Choice, Inventory, Thread};
+use crate::layout::{Segment, SegmentName};
+
+impl Inventory<'_> {
+    /// How far positions were ahead of a wall clock when the choice's last segments were saved, at least.
+    pub fn lead_over_clocks(&self, choice: &Choice) -> anyhow::Result<std::time::Duration> {
+        let mut micros = 0;
+        for (site, Thread { chain, segments, .. }) in &choice.sites {
+            let lead = |segment: SegmentName| {
+                let saved_at = self.bucket.value::<Segment>(&chain.segment(segment))?.saved_at;
+                anyhow::Ok(saved_at.map_or(0, |at| segment.complete.tick.0.saturating_sub(at)))
+            };
+            let last = *segments.last().expect("a segment has proved it");
+            // A segment that leaps over the position was dated by the wrong clock itself. A later one shows the lead.
+            let newest = *self.sites[site][chain].segments.last().unwrap_or(&last);
+            let leap = last.complete.tick.0.saturating_sub(choice.position.tick.0);
+            micros = micros.max(lead(last)?).max(lead(newest)?.min(leap));
+        }
+        Ok(std::time::Duration::from_micros(micros))
+    }
+
+    /// The first position in the choice that is known to have been committed after the time which its position tells.
+    pub fn first_belated(&self, choice: &Choice) -> anyhow::Result<Option<Position>> {
+        let (mut first, time) = (Position::MAX, choice.position.tick.0);
+        for Thread { chain, segments, .. } in choice.sites.values() {
+            let mut later = Position::MAX;
+            for contents in self.bucket.get_each(segments.iter().rev().map(|&it| chain.segment(it)), 4) {
+                let Segment { excerpts, saved_at, whole_at, .. } = encoding::decode_sharing(&contents?)?;
+                if saved_at <= Some(time) {
+                    break;
+                }
+                if whole_at > Some(time) {
+                    first = first.min(later);
+                }
+                for excerpt in excerpts {
+                    for item in encoding::decode_sharing::<Vec<Item>>(&excerpt.items)? {
+                        // A change of the schema is in a site's log from when that hears of it.
+                        if let Item::Update(it) = item
+                            && (it.manifest.is_some() || it.writes.iter().any(|it| !Fragment::of(&it.key).is_schema()))
+                        {
+                            later = later.min(it.position);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(Some(first).filter(|&it| it <= choice.position))
+    }
+}
