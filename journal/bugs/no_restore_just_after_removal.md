@@ -12,6 +12,9 @@ Class: loss
 
 That alone failed the test: a port is removed and stopped within a second of its handover, before it saves again. So an idle node now saves once more before it exits.
 
+The first run of `saved_positions.py` then found a position that was called saved and was refused: the port had exited, but by the others' segments it still
+counted for another 0.4 s. A site whose last segment is whole now does for every later position.
+
 **Cost:** that exit waits for the store, for 3 s at most.
 
 **Test:** `no_restore_just_after_removal.py`.

@@ -26,3 +26,4 @@ the reading begins at one from before the cut.
 called incomplete. If the first run had no `--backup`, the copies are open already. A row of over 32 MiB is more than one value of SQL may be, and was not tried. Deletions within a gap of the backup are missed.
 
 **Test:** `retire_leaves_out_saved_writes_of_cut_off_port.py`, now with a group, deletions, a cascade, a unique index, bases during the cut, a request id, and a row mended between two runs.
+`retire_leaves_lagging_copy_behind_backup.py` has the same mistake where only one holder was behind.

@@ -213,6 +213,9 @@ impl<'a> Inventory<'a> {
         for site in needed {
             match threads.remove(&site).unwrap_or_else(|| Err(anyhow!("{site} has saved nothing"))) {
                 Ok(thread) => drop(sites.insert(site, thread)),
+                Err(_) if let Ok((thread, Segment { is_final: true, .. })) = self.last_of(&site, position) => {
+                    sites.insert(site, thread);
+                }
                 Err(_) if without.contains(&site) => {
                     let ends = self.stretches().filter(|&(it, _, end)| it == site && end < position);
                     if let Some(end) = ends.map(|(.., end)| end).max() {

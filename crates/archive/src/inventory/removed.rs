@@ -42,7 +42,8 @@ impl Inventory<'_> {
         }
     }
 
-    fn last_of(&self, site: &str, position: Position) -> anyhow::Result<(Thread, Segment)> {
+    /// How far `site` has got by `position`, and its last segment up to there.
+    pub(super) fn last_of(&self, site: &str, position: Position) -> anyhow::Result<(Thread, Segment)> {
         let end = self.reached_by(site, position).with_context(|| format!("{site} has saved nothing"))?;
         let mut thread = Thread { through: position, ..self.thread(site, end, None)? };
         // Its clock may have stood while it saved its last.

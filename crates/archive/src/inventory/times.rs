@@ -1,7 +1,7 @@
 //! Compares positions with the wall clocks, which they may run ahead of or trail.
 
 use tidemark_base::{Fragment, Position, encoding};
-use tidemark_wire::stream::Item;
+use tidemark_core::archive::Replay;
 
 use super::{Choice, Inventory, Thread};
 use crate::layout::{Segment, SegmentName};
@@ -27,26 +27,25 @@ impl Inventory<'_> {
     /// The first position in the choice that is known to have been committed after the time which its position tells.
     pub fn first_belated(&self, choice: &Choice) -> anyhow::Result<Option<Position>> {
         let (mut first, time) = (Position::MAX, choice.position.tick.0);
-        for Thread { chain, segments, .. } in choice.sites.values() {
-            let mut later = Position::MAX;
-            for contents in self.bucket.get_each(segments.iter().rev().map(|&it| chain.segment(it)), 4) {
-                let Segment { excerpts, saved_at, whole_at, .. } = encoding::decode_sharing(&contents?)?;
-                if saved_at <= Some(time) {
-                    break;
-                }
-                if whole_at > Some(time) {
-                    first = first.min(later);
-                }
-                for excerpt in excerpts {
-                    for item in encoding::decode_sharing::<Vec<Item>>(&excerpt.items)? {
+        for Thread { chain, base, segments, .. } in choice.sites.values() {
+            let [.., last_but_one, _] = segments[..] else { continue };
+            if self.bucket.value::<Segment>(&chain.segment(last_but_one))?.saved_at <= Some(time) {
+                continue;
+            }
+            let (mut replay, mut entry, mut is_late) = (Replay::default(), base.entry, false);
+            base.staged.iter().try_for_each(|staged| replay.take(staged, drop))?;
+            let contents = self.bucket.get_each(segments.iter().map(|&it| chain.segment(it)), 16);
+            for (name, contents) in segments.iter().zip(contents) {
+                let Segment { excerpts, whole_at, .. } = encoding::decode_sharing(&contents?)?;
+                for excerpt in excerpts.iter().filter(|it| it.entry > entry) {
+                    replay.take(&excerpt.items, |(key, version)| {
                         // A change of the schema is in a site's log from when that hears of it.
-                        if let Item::Update(it) = item
-                            && (it.manifest.is_some() || it.writes.iter().any(|it| !Fragment::of(&it.key).is_schema()))
-                        {
-                            later = later.min(it.position);
+                        if is_late && !Fragment::of(&key).is_schema() {
+                            first = first.min(version.position);
                         }
-                    }
+                    })?;
                 }
+                (entry, is_late) = (entry.max(name.last), is_late || whole_at > Some(time));
             }
         }
         Ok(Some(first).filter(|&it| it <= choice.position))

@@ -61,9 +61,9 @@ pub struct Manifest {
     pub guesses: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub request_ids: Vec<RequestIds>,
-    /// By lost site: the file with its [last writes](super::last_writes), if this was extracted from a continuous backup.
+    /// By lost site: the file with its [last writes](super::last_writes) from a continuous backup, and the position that they follow.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub last_writes: BTreeMap<String, String>,
+    pub last_writes: BTreeMap<String, (String, String)>,
     /// The owners of which those have some that no copy has.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub ahead_of_copies: BTreeSet<String>,
@@ -348,7 +348,7 @@ impl Manifest {
     }
 
     fn files(&self) -> impl Iterator<Item = &str> {
-        let files = self.tables.iter().map(|table| &table.file).chain(self.last_writes.values());
+        let files = self.tables.iter().map(|table| &table.file).chain(self.last_writes.values().map(|it| &it.0));
         std::iter::once(MANIFEST).chain(files.map(String::as_str))
     }
 }

@@ -92,7 +92,7 @@ impl Backup {
         placement: &Placement,
     ) -> anyhow::Result<()> {
         let mut cluster = self.resume(folder, survivors, site)?;
-        for (lost, file) in &self.manifest.last_writes {
+        for (lost, (file, _)) in &self.manifest.last_writes {
             let count = last_writes::restore(&self.path.join(file), placement, &cluster);
             if let count @ 1.. = count.with_context(|| format!("cannot load the last writes of {lost}"))? {
                 say!("Loaded {count} writes of {lost} that its copies lacked from the backup.");
@@ -103,7 +103,9 @@ impl Backup {
             let lacks_it = |cut: Cut| cut.has_copy && !position.is_some_and(|it| cut.covers(it));
             let mut lacking = parts.into_iter().filter(|&it| placement.cut(site, it).is_some_and(lacks_it)).peekable();
             lacking.peek()?;
-            let doubt = (!lacking.all(|part| self.continues(placement, site, part))).then_some(Doubt::AtHeir);
+            let after = self.manifest.last_writes.get(placement.site_name(site)).and_then(|it| it.1.parse().ok());
+            let is_whole = position > after && lacking.all(|part| self.continues(placement, site, part));
+            let doubt = (!is_whole).then_some(Doubt::AtHeir);
             Some(Provenance::replace(record, |it| doubt.map(|_| Provenance { doubt, ..it })))
         };
         requests::restore(&self.manifest, &self.path, None, Some(&settle), &mut cluster).map(drop)

@@ -68,7 +68,8 @@ pub async fn extract_sites(
             let is_own = |(writers, _): &&Stalled| writers.iter().min_by_key(|it| end_of(it)) == Some(name);
             let end_at = |of_node: &Vec<Stalled>| of_node.iter().filter(is_own).map(|it| it.1.min(saved)).min();
             let ends = BTreeSet::from_iter(copies.iter().flatten().filter_map(end_at));
-            let [least, furthest] = [ends.first(), ends.last()].map(|end| end.copied().unwrap_or(saved));
+            let [least, furthest] =
+                [ends.first(), ends.last().filter(|&&it| it != Position::MIN)].map(|end| end.copied().unwrap_or(saved));
 
             let mut ahead = LastWrites { placement: &aim, site, between: (furthest, saved) }.fragments(&inventory)?;
             ahead.retain(|&it| has_copy(&aim, site, it));
@@ -103,7 +104,7 @@ pub async fn extract_sites(
         for (name, writes) in last_writes.into_iter().filter(|(_, it)| may_close && it.between.0 < it.between.1) {
             let file = format!("last-writes-{}.txt", writes.site.0);
             writes.save(&inventory, &out.join(&file))?;
-            manifest.last_writes.insert(name.clone(), file);
+            manifest.last_writes.insert(name.clone(), (file, writes.between.0.to_string()));
         }
         manifest.ahead_of_copies = ahead_of_copies;
         manifest.seal(&out)?;
@@ -126,10 +127,16 @@ fn has_copy(placement: &Placement, lost: SiteId, rows: Fragment) -> bool {
 pub async fn note_copies(folder: &Folder, sites: &[String], aim: &Placement) -> anyhow::Result<Format> {
     let roster = folder.roster()?;
     let survivors = roster.members.iter().filter(|member| !sites.contains(&member.site));
-    let statuses = ask_each(survivors, |member| async move { member.admin.status().await.ok() }).await;
-    let format = statuses.iter().flatten().map(|it| it.core.format).max().unwrap_or_default();
+    let statuses =
+        ask_each(survivors, |member| async move { Some((member.admin.status().await.ok()?, member.site)) }).await;
+    let format = statuses.iter().flatten().map(|(it, _)| it.core.format).max().unwrap_or_default();
     let mut all = Vec::<Vec<Stalled>>::new();
-    for status in statuses.into_iter().flatten() {
+    // The copies of a site that is only starting may end anywhere.
+    let is_silent = |name: &String| !sites.contains(name) && statuses.iter().flatten().all(|(_, site)| site != name);
+    if roster.cluster.sites.iter().any(|site| is_silent(&site.name)) {
+        all.push(sites.iter().map(|site| (vec![site.clone()], Position::MIN)).collect());
+    }
+    for (status, _) in statuses.into_iter().flatten() {
         let mut of_node = Vec::new();
         for copy in status.core.copies.iter().filter(|it| it.lag_ms >= STALLED_MS_MIN) {
             let through: Position = copy.complete_through.parse()?;
