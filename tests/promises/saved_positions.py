@@ -132,7 +132,7 @@ def difference(at):
     cells = {(owner, cell): stamp for it in sorted(record) if it <= at for owner, cell, stamp in record[it]}
     with restored(store.url, "--key-file", key, "--until", at) as (done, _, new):
         if done.returncode:
-            return f"{at}: {said(done)}"
+            return f"{at}: exit code {done.returncode}: {said(done)}"
         for owner, site in ["AA", "AB", "BB", "CA", "GA", "GB", ("tables", "B")] + ["CC"] * ("C" in new):
             query = f"SELECT id, stamp FROM cells WHERE owner = '{owner}' ORDER BY 1"
             if owner == "tables":

@@ -1,0 +1,30 @@
+"""While `restore FOLDER` is unfinished, an application that logs in as the first administrator sells a seat that the backup has as sold.
+
+Class: wrong
+Promise: P115, a restore reproduces the rows. docs/backups.md only advises: "Keep applications away until it ends".
+Cause: crates/tidemark/src/commands/backup/restore.rs closes only incomplete rows to writers.
+Right outcome: the sale is refused.
+"""
+
+import subprocess
+import tempfile
+
+from _continuous import becomes
+from _limits import must, patiently
+from defaults import BIN, attempt, cluster, connect, not_staged, sql, verdict
+
+ONE, SEATS = "[sites]\nA = 1\n", 300_000
+
+with tempfile.TemporaryDirectory() as tmp:
+    with cluster(ONE) as (folder, sites):
+        sql(a := connect(sites["A"]), "CREATE TABLE sold (port text, seat integer, PRIMARY KEY (port, seat))")
+        for first in range(0, SEATS, 20_000):
+            sql(a, f"INSERT INTO sold SELECT 'A', generate_series({first} + 1, {first} + 20000)")
+        must(folder, "backup", f"{tmp}/saved")
+    with cluster(ONE) as (folder, sites), subprocess.Popen([BIN, "restore", f"{tmp}/saved", "--dir", folder]) as restore:
+        a = connect(sites["A"])
+        has_table = becomes(lambda: attempt(a, "SELECT 1 FROM sold WHERE false") == [], 60, 0.002)
+        restore.kill()
+        has_table or not_staged("the restore made no table")
+        sale = patiently(sites["A"], f"INSERT INTO sold VALUES ('A', {SEATS})", 3)
+verdict(sale == 1, f"the sale of the last seat got {sale}")
