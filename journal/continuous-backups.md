@@ -86,10 +86,24 @@ Sorted files that RocksDB only links in would spare it the write buffer. The ids
 in turn, on a machine with 32 cores whose host was starved. The p99 was 407 to 781 ms with it, and from 94 ms to over 1,475 without, which says nothing.
 CPU for a transaction was 622 to 630 µs with it, and 600 to 638 without. All three archives passed `restore --check`.
 
+## Does what is called saved restore?
+
+`tests/promises/saved_positions.py` records clients' commits for two minutes, under faults of nodes and of the store, beside DDL, `apply` and a handover. The backup is
+encrypted. It then restores 100 positions that `status` had called saved, and compares every copy with the record. Its control failed, as it must.
+
+| store | commits | faults of nodes, and of the store | equal | the others |
+| --- | --- | --- | --- | --- |
+| minio, two lanes forced | 7,584 | 16, 15 | 100 | |
+| folder | 8,080 | 15, 9 | 99 | One was [refused just after the handover](bugs/no_restore_just_after_removal.md). The next two runs have the fix. |
+| minio, two lanes forced | 7,673 | 15, 12 | 100 | |
+| folder | 7,840 | 9, 15 | 98 | One [lacked a copy](bugs/restore_amid_handover_lacks_copies.md). At one, `restore` ended with no message. Its exit code was not kept, and the cause is unknown. |
+
+So no run in a folder has passed yet. `restore_until_gives_ids_again.py` also hung once in seven runs, in the same minutes and at a load of about 200. Where it hung is unknown.
+
 ## Left to do
 
 - **`backup FOLDER` still writes SQL**, so its writer and its rehearsal stay. A physical restore keeps the ids and the placement of its moment, and makes
   a new cluster. To restore into a running one under another file, it would have to map owners, layouts and sequence blocks by name.
 - Each segment records the format in force. A restore refuses a later one, and begins the new cluster in the one recorded. Neither has been run with a second format.
-- A restore keeps in memory all that a site saved in one catching up, since only the last of those segments proves anything complete.
+- A restore keeps in memory all that a site saved in one catching up, since only the last of those segments proves anything complete. For 200 MB that took 245 MiB.
 - Each pruning lists every site's objects: 600,000 a site with the defaults. That was not tried at full size.
