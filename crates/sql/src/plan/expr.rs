@@ -105,6 +105,7 @@ pub enum Operation {
     RestoreSequence,
     RestoreCrossings,
     RestoreRequestIds,
+    RestoreWrites,
     LocalSite,
     NewRowId,
     FeedCursor,

@@ -150,9 +150,11 @@ fn a_damaged_or_missing_object_is_named_and_nothing_is_made() {
     // One that was saved meanwhile would leave fewer segments to read.
     saving.objects("A", "base").iter().skip(3).for_each(|path| std::fs::remove_file(path).unwrap());
     let mut named = 0;
+    let damage =
+        |path: &Path, whole: &[u8]| std::fs::write(path, [&whole[..8], &[!whole[8]], &whole[9..]].concat()).unwrap();
     for path in ["log", "rows", "base", "file"].iter().flat_map(|kind| saving.objects("A", kind)) {
         let (whole, name) = (std::fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
-        std::fs::write(&path, [&whole[..8], &[!whole[8]], &whole[9..]].concat()).unwrap();
+        damage(&path, &whole);
         if !cluster.command(&format!("restore {} --check", saving.url)).output().unwrap().status.success() {
             cluster.check_fails(&restore, &format!("{name}: it is damaged"));
             let is_last = Some(&path) == saving.objects("A", "log").last();
@@ -168,6 +170,12 @@ fn a_damaged_or_missing_object_is_named_and_nothing_is_made() {
         std::fs::write(&path, whole).unwrap();
     }
     assert!(named >= 5, "{named}");
+    let manifests = Vec::from_iter(saving.objects("A", "base").into_iter().map(|it| (std::fs::read(&it).unwrap(), it)));
+    manifests.iter().for_each(|(whole, path)| damage(path, whole));
+    let newest = manifests.last().unwrap().1.file_name().unwrap().to_str().unwrap();
+    cluster.check_fails(&restore, &format!("{newest}: it is damaged"));
+    assert!(!cluster.path("new/nodes").exists());
+    manifests.iter().for_each(|(whole, path)| std::fs::write(path, whole).unwrap());
     cluster.run(&restore);
 }
 
@@ -274,14 +282,15 @@ fn a_lost_port_keeps_its_uncopied_rows_and_its_request_ids() {
     (1..=3).for_each(|id| cluster.await_rows("B", &sale(id), &id.to_string()));
     saving.saved_now(&["B"]);
     cluster.await_notes("C", "B", &[1, 2, 3]);
-    // This reaches the backup, but not the copy. Its id must not say that the copy has it.
+    // This reaches the backup, but not the copy.
     cluster.run("fault partition B A,C");
     cluster.await_rows("B", &sale(4), "4");
     saving.saved_now(&["B"]);
     cluster.run("fault kill B");
     let retire = format!("retire B --heir A --backup {} --yes --lost", saving.url);
-    assert!(cluster.run(&retire).contains("Loaded 3 rows of ledger"));
+    assert!(cluster.run(&retire).contains("Loaded 4 rows of ledger"));
     cluster.run(&format!("{retire} --accept"));
+    cluster.await_notes("A", "B", &[1, 2, 3, 4]);
     (1..=4).for_each(|id| cluster.await_rows("A", &sale(id), &id.to_string()));
     cluster.await_notes("A", "B", &[1, 2, 3, 4]);
 
