@@ -110,8 +110,9 @@ impl Retries {
     }
 
     /// If the open transaction is the write of a compare-and-set that has had a lease: how soon the next may follow.
-    pub fn expected_back_within(&self) -> Option<Duration> {
-        self.last_read.as_ref()?.lost_at.map(|_| NEXT_COMPARE_AND_SET_WITHIN)
+    pub fn expected_back_within(&self, has_inherited_place: bool) -> Option<Duration> {
+        let has_lost = self.last_read.as_ref().is_some_and(|read| read.lost_at.is_some());
+        (has_lost || has_inherited_place).then_some(NEXT_COMPARE_AND_SET_WITHIN)
     }
 
     /// Learns from a `conclusion`. `is_write` says whether the transaction was sent to the leader.

@@ -52,6 +52,8 @@ pub struct Runner<H: Host> {
     queue_id: Option<LockerId>,
     /// Whether the place is for the next transaction, as it is after the read of a compare-and-set.
     keeps_place: bool,
+    /// Whether the place was taken before the open transaction began. Its lease then says nothing of how fresh the rows are.
+    has_inherited_place: bool,
     /// The same rows, in this node's own account of them.
     claim: Option<RowClaim>,
     retries: Retries,
@@ -86,6 +88,7 @@ impl<H: Host> Runner<H> {
             listings,
             queue_id,
             keeps_place,
+            has_inherited_place: false,
             claim,
             retries,
             validations,
@@ -114,7 +117,7 @@ impl<H: Host> Runner<H> {
             limit.restart_defaults(self.host.now());
         }
         if !transaction.has_answered() {
-            self.keeps_place = false;
+            self.has_inherited_place = std::mem::take(&mut self.keeps_place);
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
         transaction.set_locks(self.locks.held());
@@ -156,6 +159,10 @@ impl<H: Host> Runner<H> {
                     }
                 }
                 State::Confirming(confirming) => {
+                    // That lease would stop the clock that this must wait for.
+                    if self.has_inherited_place {
+                        self.leave_queues();
+                    }
                     let submission = Box::pin(self.submit(confirming.request(self.queue_id), limit)).await;
                     limit.restart_defaults(self.host.now());
                     confirming.resume(submission)
@@ -206,7 +213,7 @@ impl<H: Host> Runner<H> {
                 State::AtLeader(at_leader, mut request) => {
                     was_sent = true;
                     request.queueing = self.queue_id.take().map(Queueing::Leave);
-                    request.lease = self.retries.expected_back_within();
+                    request.lease = self.retries.expected_back_within(self.has_inherited_place);
                     at_leader.resume(self.submit(request, limit).await, limit.timeout.is_some())
                 }
                 State::Concluded(conclusion) => return (conclusion, was_sent),
@@ -241,6 +248,11 @@ impl<H: Host> Runner<H> {
             return;
         }
         self.claim = None;
+        self.leave_queues();
+    }
+
+    fn leave_queues(&mut self) {
+        self.has_inherited_place = false;
         if let Some(id) = self.queue_id.take() {
             let queueing = Some(Queueing::Leave(id));
             self.host.submit_and_forget(Request { queueing, ..request_for(&Program::empty()) });
