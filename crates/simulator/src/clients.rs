@@ -186,6 +186,10 @@ impl Simulation {
                 Entry::Vacant(place) => {
                     let receipt = place.insert(Receipt { position, removed, transcript: decode(value) });
                     tracing::debug!("T{id} is committed at {position}: {:?}", receipt.transcript);
+                    if node.site == self.history.submissions[&id].node.site {
+                        let suspended = self.suspended_at(node);
+                        self.history.committed_without.extend(suspended.into_iter().map(|peer| (id, peer)));
+                    }
                     if position.is_prepared() {
                         self.tempt_fate_of_decider(self.history.submissions[&id].node.site);
                     }

@@ -27,6 +27,8 @@ pub struct History {
     pub background_runs: Vec<BackgroundRun>,
     /// Each change of the schema, with each site that had been removed from the cluster when it was acknowledged.
     pub made_without: BTreeSet<(u64, SiteId)>,
+    /// Each transaction, with the name of each peer that its site had suspended when it committed.
+    pub committed_without: BTreeSet<(u64, String)>,
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
     pub settlements: Settlements,

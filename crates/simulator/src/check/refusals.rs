@@ -50,7 +50,7 @@ impl Simulation {
                 };
                 ensure!(
                     was_in_reach(began)
-                        || self.has_suspended(node, peer)
+                        || self.has_suspended(id, node, peer)
                         || was_in_reach(began.saturating_sub(self.excess_round_trip(node.site, peer))),
                     Availability,
                     "T{id} began long after its eager peer {} was cut off, but committed",
@@ -63,10 +63,16 @@ impl Simulation {
     }
 
     /// Whether the log at `node` says that `peer` is no eager peer for now, and its site was entitled to say so.
-    fn has_suspended(&self, node: NodeId, peer: SiteId) -> bool {
-        let name = self.placement().site_name(peer);
-        (self.is_suspension_asked || self.mix.plans().any(|plan| plan.settings.outages == OutagePolicy::Carry))
-            && self.status(node).is_some_and(|status| status.outages.suspended.iter().any(|it| it == name))
+    fn has_suspended(&self, id: u64, node: NodeId, peer: SiteId) -> bool {
+        let name = self.placement().site_name(peer).to_owned();
+        self.suspended_at(node).contains(&name) || self.history.committed_without.contains(&(id, name))
+    }
+
+    /// By name. None counts unless the run allows suspensions.
+    pub(crate) fn suspended_at(&self, node: NodeId) -> Vec<String> {
+        let is_allowed =
+            self.is_suspension_asked || self.mix.plans().any(|plan| plan.settings.outages == OutagePolicy::Carry);
+        is_allowed.then(|| self.status(node)).flatten().map(|status| status.outages.suspended).unwrap_or_default()
     }
 
     /// By how much the last ping that `peer` has answered took longer than usual. A cut may be noticed that much later.
