@@ -71,6 +71,9 @@ fn the_next_block_is_not_shown_a_commit_that_is_lost_with_its_leader() {
     assert_eq!(it.ask(other, &format!("UPDATE pools SET free = free + 49 {}", row("A"))), "UPDATE 1");
     assert_eq!(value(&it.ask(other, &show(1))), 50);
     it.cluster.inject(Fault::Mend(vec![leader], nodes)).unwrap();
-    let replies = it.await_replies(second);
-    assert!(!replies.contains("[2]"), "{replies}");
+    // It began before the other's write, and cannot commit on what it has read.
+    assert_eq!(it.await_replies(second), "BEGIN; [1]; SELECT 1");
+    it.cluster.run_for(millis(1000)).unwrap();
+    let replies = it.ask(second, &format!("{}; COMMIT", add_one("A")));
+    assert!(replies.ends_with("!40001"), "{replies}");
 }

@@ -81,6 +81,23 @@ fn a_retry_that_sells_out_gets_its_fence_with_its_lease() -> Script {
     cluster.finish().map(drop)
 }
 
+/// By default a sell-out's answer waits for the holders, so it is the site's readers that show when it has committed.
+#[test]
+fn a_retry_that_sells_out_gets_its_fence_with_its_lease_by_default_too() -> Script {
+    let mut cluster = start()?;
+    let (node, sale) = (members(LOW)[0], add(&cluster, LOW, SCARCE, -1));
+    let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
+    let terms = Terms { queueing, is_retry: true, ..Terms::default() };
+    let rehearsal = cluster.submit_with(node, vec![sale.clone(), Op::Fail], terms)?;
+    finished(&mut cluster, rehearsal)?;
+    let commit = cluster.submit_queueing(node, vec![sale], Some(Queueing::Leave(LockerId(1))))?;
+    cluster.run_for(LOCAL)?;
+    let slots = place(&cluster, "slots", LOW);
+    let shown = feed(&mut cluster, LOW, slots).last().map(|&(_, position)| position);
+    assert_eq!(shown, Some(finished(&mut cluster, commit)?.position));
+    cluster.finish().map(drop)
+}
+
 #[test]
 fn the_queue_for_an_early_row_serves_several_blocks_behind_one_fence() -> Script {
     let mut cluster = start_on(with_late_tables(mix(), &["berths"]))?;
