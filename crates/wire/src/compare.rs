@@ -6,6 +6,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Position, Span, TableId, adapter};
 
+use crate::change::Step;
 use crate::piece::COUNT_MAX;
 use crate::schema::ChangeNumber;
 
@@ -57,6 +58,40 @@ pub struct Standing {
     /// Where the site's members differ, and no digest has a majority.
     #[n(1)]
     pub disputed: Vec<Fragment>,
+    #[n(2)]
+    pub bookmark: Option<Box<Bookmark>>,
+}
+
+/// How far the pass in the background has got, so that the next leader can go on with it.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Bookmark {
+    /// The step of the placement under which it began.
+    #[n(0)]
+    pub step: Option<Step>,
+    #[n(1)]
+    pub walks_left: u32,
+    #[n(2)]
+    pub place: WalkPlace,
+    /// What it has found so far.
+    #[n(3)]
+    pub disputed: Vec<Fragment>,
+    #[n(4)]
+    pub not_compared: Vec<String>,
+}
+
+/// Where the walk over one owner's rows stands.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct WalkPlace {
+    #[n(0)]
+    pub fragment: Fragment,
+    /// The next key, without the fragment's prefix.
+    #[cbor(n(1), with = "adapter")]
+    pub key: Bytes,
+    /// What is left of its feed, once its rows are done.
+    #[n(2)]
+    pub feed: Option<FeedRange>,
+    #[n(3)]
+    pub next_table: Option<TableId>,
 }
 
 /// Asks for a digest of the first rows of `span`, as a read at `at` would see them.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, NodeId, OwnerId, Position, SiteId};
 use tidemark_wire::change::Step;
-use tidemark_wire::compare::{Answer, CompareMessage, Standing};
+use tidemark_wire::compare::{Answer, Bookmark, CompareMessage, Standing};
 use tidemark_wire::event::{Event, KeptCopy};
 
 use super::report::{CheckReport, CheckRequest, ComparisonStatus, Mismatch, MismatchKind, table_name};
@@ -17,12 +17,15 @@ use super::{Effect, NodeState, QuestionIds};
 
 /// Even a step that finds no row takes some messages and a seek.
 const STEP_COST_MIN: u64 = 250;
-/// How often the members are reminded of a dispute or of an overdue pass. The message may be lost, or a member may restart.
+/// How often the members are told how far a pass has got, and reminded of a dispute or of an overdue pass.
+/// The message may be lost, or a member may restart.
 const STANDING_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Coordinator {
     pass: Option<Pass>,
     next_pass_at: Moment,
+    /// The last leader's, until a pass begins.
+    bookmark: Option<Box<Bookmark>>,
     /// A moment, and how long before it a pass last ended that left nothing out.
     compared: (Moment, Duration),
     /// By the last pass that ended, or according to the last leader.
@@ -58,6 +61,7 @@ impl Coordinator {
         Self {
             pass: None,
             next_pass_at: if tuning.upkeep.compare_rows_per_second > 0 { first_pass_at } else { Moment::MAX },
+            bookmark: standing.bookmark,
             compared: (heard_at, standing.age),
             disputed: standing.disputed.into_iter().collect(),
             told_at: Some(node.now),
@@ -86,7 +90,9 @@ impl Coordinator {
             // The site may no longer hold what the pass is going through.
             *pass = Pass::new(node, pass.request);
         }
-        self.pass.get_or_insert_with(|| Pass::new(node, None)).step(node, ids, effects);
+        let bookmark = self.bookmark.take();
+        let begin = || bookmark.and_then(|it| Pass::resume(node, *it)).unwrap_or_else(|| Pass::new(node, None));
+        self.pass.get_or_insert_with(begin).step(node, ids, effects);
         if let Some(pass) = self.pass.take_if(|pass| pass.walks.is_empty()) {
             self.finish(node, pass, effects);
         }
@@ -97,7 +103,7 @@ impl Coordinator {
     }
 
     pub fn describe(&self, node: NodeState, status: &mut ComparisonStatus) {
-        let Standing { age, disputed } = self.standing(node);
+        let Standing { age, disputed, .. } = self.standing(node);
         status.mismatches.extend(disputed.into_iter().map(|fragment| Mismatch::of_dispute(node, fragment)));
         let is_on = node.context().tuning.upkeep.compare_rows_per_second > 0;
         status.compared_age_seconds = is_on.then_some(age.as_secs());
@@ -109,7 +115,8 @@ impl Coordinator {
         let (at, age) = self.compared;
         let found = self.pass.iter().flat_map(|pass| pass.disputed.difference(&self.disputed));
         let held = self.disputed.iter().chain(found).filter(|&&it| node.context().holding(it).is_some());
-        Standing { age: age.saturating_add(node.now.since(at)), disputed: held.copied().collect() }
+        let bookmark = self.pass.as_ref().map_or_else(|| self.bookmark.clone(), Pass::bookmark);
+        Standing { age: age.saturating_add(node.now.since(at)), disputed: held.copied().collect(), bookmark }
     }
 
     /// It tells its own node too, which may lead again.
@@ -117,6 +124,7 @@ impl Coordinator {
         if self.told_at.is_none_or(|at| node.now.since(at) >= STANDING_INTERVAL) {
             let (has_changed, standing) = (self.told_at.replace(node.now).is_none(), self.standing(node));
             if has_changed
+                || standing.bookmark.is_some()
                 || !standing.disputed.is_empty()
                 || standing.age > node.context().tuning.upkeep.compare_interval
             {
@@ -159,6 +167,25 @@ impl Pass {
             differing: BTreeMap::new(),
             owners_not_compared: BTreeSet::new(),
         }
+    }
+
+    fn resume(node: NodeState, bookmark: Bookmark) -> Option<Self> {
+        let mut pass = Self::new(node, None);
+        let done = pass.walks.len().checked_sub(bookmark.walks_left as usize).filter(|_| pass.step == bookmark.step)?;
+        pass.walks.drain(..done);
+        pass.disputed.extend(bookmark.disputed);
+        pass.report.not_compared.extend(bookmark.not_compared);
+        pass.walks.first_mut()?.skip_to(node.context(), bookmark.place).then_some(pass)
+    }
+
+    fn bookmark(&self) -> Option<Box<Bookmark>> {
+        Some(Box::new(Bookmark {
+            step: self.step,
+            walks_left: self.walks.len() as u32,
+            place: self.walks.first().filter(|_| self.request.is_none())?.place()?,
+            disputed: self.disputed.iter().copied().collect(),
+            not_compared: self.report.not_compared.iter().cloned().collect(),
+        }))
     }
 
     /// How many of the first walks may run.

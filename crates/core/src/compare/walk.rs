@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
-use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question, Verdict};
+use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question, Verdict, WalkPlace};
 
 use super::digest::{BYTES_PER_ROW, is_full};
 use super::report::table_name;
@@ -133,6 +133,24 @@ impl Walk {
         };
         walk.go_to_table(None);
         walk
+    }
+
+    pub fn place(&self) -> Option<WalkPlace> {
+        let span = self.span.as_ref()?;
+        let (fragment, feed, next_table) = (span.fragment(), self.feed, self.next_table);
+        Some(WalkPlace { fragment, key: span.start.slice(fragment.prefix().len()..), feed, next_table })
+    }
+
+    /// Has a new walk start at `place`, if that is on its way.
+    pub fn skip_to(&mut self, context: &Context, WalkPlace { fragment, key, feed, next_table }: WalkPlace) -> bool {
+        let is_held = |table| context.holding(Fragment { table, owner: self.owner }).is_some();
+        let is_on_way = fragment.owner == self.owner && is_held(fragment.table) && next_table.is_none_or(is_held);
+        if is_on_way {
+            self.layouts_left.retain(|&later| later > fragment.table.layout);
+            self.span = Some(Span { start: fragment.key(&key), end: fragment.span().end });
+            (self.feed, self.next_table) = (feed, next_table);
+        }
+        is_on_way
     }
 
     pub fn has_ended(&self) -> bool {

@@ -307,3 +307,26 @@ fn a_change_of_roles_that_arrives_during_a_comparison_outvotes_nobody() -> Scrip
     }
     simulation.finish().map(drop)
 }
+
+#[test]
+fn a_pass_that_outlasts_every_leader_still_ends() -> Script {
+    let mut mix = mix();
+    let upkeep = &mut mix.tuning.upkeep;
+    // Each step takes two seconds, and has one row.
+    (upkeep.compare_interval, upkeep.compare_step_rows, upkeep.compare_rows_per_second) = (millis(20_000), 1, 125);
+    let (mut simulation, ..) = start_with_berths(mix)?;
+    let has_just_compared = |it: &Simulation| {
+        let age = it.leader(TOP).and_then(|leader| it.status(leader)?.comparison.compared_age_seconds);
+        age == Some(0)
+    };
+    for _ in 0..30 {
+        let leader = simulation.roles(TOP)[0];
+        simulation.inject(Fault::Cut(vec![leader], members(TOP)))?;
+        simulation.run_for(millis(1500))?;
+        simulation.inject(Fault::Mend(vec![leader], members(TOP)))?;
+        if simulation.run_until(millis(10_000), has_just_compared)? {
+            return simulation.finish().map(drop);
+        }
+    }
+    panic!("no pass has ended");
+}
