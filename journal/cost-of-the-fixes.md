@@ -28,8 +28,8 @@ The Rust ones were only read. All were found as strict, but for these:
 | `copied_cluster_spoils_the_real_backup` | With waits in place of two sleeps it caught the bug in 2 runs of 7. | Put back: 8 of 8. |
 | `hung_backup_folder_goes_unreported_and_cannot_be_left`, `gap_after_leaving_group_is_never_closed` | Longer limits. | Put back. |
 | `two_releases.py` | One marked folder was enough. | It waits for all. |
-| `a_retry_that_sells_out_gets_its_fence_with_its_lease` | It declares its table late, so the defaults have no case. | Open. |
-| `hot_sessions/handovers.rs` | Its last assertion also accepts an error. | Open. |
+| `a_retry_that_sells_out_gets_its_fence_with_its_lease` | It declares its table late, so the defaults have no case. | It has a twin with the defaults. |
+| `hot_sessions/handovers.rs` | Its last assertion also accepts an error. | It asserts the exact answer. |
 | `a_damaged_or_missing_object_is_named_and_nothing_is_made` | It has no damaged manifest without a sound base. | Open. |
 | `earlier_releases_digest_is_no_edit` | It forges a digest, and runs no older program. | Open. |
 | `joined_table_shows_row_that_view_hides` | Under today's plan both its queries fail alike, which shows little. | Open. |

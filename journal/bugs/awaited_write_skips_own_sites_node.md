@@ -8,6 +8,6 @@
 
 **Fix.** A member that writes a group's row counts among its holders. It is judged by the same `Sight` that it reports to other writers.
 
-**Cost.** Such a write also waits for its own site's nodes and copies. A site is no holder of the rows that it alone owns, so a write to those still does not wait for its followers.
+**Cost.** Such a write also waits for its own site's nodes and copies. Rows that it alone owns [came later](awaited_write_skips_own_followers.md).
 
 **Test.** `tests/defects/core/awaited_write_skips_own_sites_node.py`.

@@ -16,8 +16,8 @@
 
 - A second sell-out of a row changes no summary, and would have been answered before the first. A write now waits for the last change of its row.
 - A new leader answered writes to late tables at once, although holders still had its predecessor's assurances. It now waits until they have its own, or those have ended.
-  In the late lane that paused bookings for 391 ms, and failed `a_leaders_death_does_not_pause_bookings_for_the_lead`. So there it only takes over the summaries in the log, and **a gap of a round trip is open**:
-  for a second sell-out, a table that has just become late, or a summary that only a holder has asked for. Logging the late tables, the watches and their last changes would close it.
+  In the late lane that paused bookings for 391 ms, and failed `a_leaders_death_does_not_pause_bookings_for_the_lead`. So there it only takes over the summaries in the log, and that left [a gap of a round trip](late_lane_forgets_watches_at_failover.md):
+  for a second sell-out, a table that has just become late, or a summary that only a holder has asked for.
 - A reader that waited for its own clock missed the writes of a site whose clock was ahead. It now allows for the lead that pings measure.
 
 **What is left.** That measure takes a link to be as fast both ways, is up to 3 s old, and lapses after 6 s of silence. Asking the writer for its position would need no clock,

@@ -10,4 +10,7 @@ to the same state. The first must be answered, so the second is.
 - Refuse every `seq` but 0 from then on, as for a replaced table, or only those of changes from before the ALTER. Then nobody can page through the older changes by `seq`, as `verify` and `replay` do after their own ALTERs.
 - Give the ALTER a number in each owner's feed. The site that runs it does not know where the other owners' feeds end, so each would have to number it as it adopts the change. That needs a new format.
 
+Neither would be a fix. Both refuse a consumer that starts from 0 after the ALTER and pages by `seq`, and the manual promises that one its changes, with the added column (C169).
+The one way that refuses nobody is an update in the feed for every row. Then ADD COLUMN would rewrite the table at every owner, and raise every `_version`. So no fix keeps the other promises.
+
 **Test.** `tests/defects/core/feed_by_seq_misses_what_takes_no_number.py`, which is expected to fail.

@@ -6,6 +6,15 @@
 
 **Cause**, by reading: Currency::blocker waits for the site's one clock, which trails its slowest copy.
 
-**Fix.** Open; none has been tried. It came with the fix of `booking_uses_late_row_after_its_closing`, which is kept, since a booking on a closed sailing is worse.
+It came with the fix of `booking_uses_late_row_after_its_closing`.
 
-**Test.** `tests/defects/core/near_booking_waits_for_far_port.py`, which is expected to fail.
+**Fix.** If the writer's mark is ahead of the clock, the reader waits for that mark to pass its beginning, and looks in the copy for the last write to what it read. The clock must pass only that.
+The script's medians are 60 ms with FAR healthy, slow or dead, as without that copy.
+
+**Left.** A row that [has just changed](near_booking_of_changed_row_waits_for_far_port.md). A scan of more than a page, a request for a lease, and a block's write that changes nothing also wait for the clock.
+
+**The slower `orm` bookings** of [the last measurement](../cost-of-the-fixes.md) are another matter, by reading: they load whole rows that distant ports keep selling from. To see every answered sale, they must wait for those very ports.
+
+**Cost.** Such a reader is looked at again with each of the writer's marks, and its keys are read once more.
+
+**Test.** `tests/defects/core/near_booking_waits_for_far_port.py`.

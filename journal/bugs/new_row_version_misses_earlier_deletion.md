@@ -9,7 +9,7 @@ every long insert beside a busy queue, so a long run's repeat starts 2^20 higher
 
 **The same mistake elsewhere.** The simulator now makes each reused short run again, and compares answers, writes and first versions (`run/audit.rs`). It caught my first fix leaving out
 runs that fail. It also showed `is_past_version` reading past the memo, with the same outcome either way. Such a run is no longer kept. By reading: the keeper of locks changes
-only with a step of the placement, which ends all kept runs. `peek` serves the planner and sequences, which are outside the serial order. [Groups](group_row_version_misses_other_members_deletion.md) are open.
+only with a step of the placement, which ends all kept runs. `peek` serves the planner and sequences, which are outside the serial order. [Groups](group_row_version_misses_other_members_deletion.md) needed more.
 
 **Test.** The script of this name, and `simulator/tests/promises/versions.rs`, which fails with `OverlookDeletions` planted.
 

@@ -35,6 +35,9 @@ pub enum Body {
         /// With a heartbeat, what the sender's cluster file says.
         #[n(4)]
         file: Option<Box<Conduct>>,
+        /// With it, the last tick that reads of the site's own rows see at the sender.
+        #[n(5)]
+        own_rows_through: Option<Tick>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     #[n(1)]

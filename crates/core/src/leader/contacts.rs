@@ -114,11 +114,15 @@ struct Watch {
     summary: Summary,
     /// No later change of it has been answered at once.
     floor: Tick,
+    /// The holders that its changes wait for, each with the last write from before they did. `None` stands for all holders.
+    audience: BTreeMap<Option<SiteId>, Tick>,
     is_offered: bool,
     /// When the last assurance that named it ends.
     binds_until: Moment,
     debt: u32,
     forgiven_at: Moment,
+    /// How often its debt has been forgiven since it was last paid.
+    pardons: u32,
     wanted_at: Moment,
 }
 

@@ -7,7 +7,7 @@ use tidemark_base::Moment;
 
 use crate::Output;
 use crate::network_time::NetworkTime;
-use crate::read::Sight;
+use crate::read::MemberSight;
 use crate::replica::Replica;
 
 /// The rest of the node, as the leader needs it for one call.
@@ -16,7 +16,7 @@ pub(crate) struct Host<'a> {
     pub time: NetworkTime,
     pub replica: &'a Replica,
     /// What each other member last said that its reads see.
-    pub members_sight: &'a BTreeMap<u8, Sight>,
+    pub members_sight: &'a BTreeMap<u8, MemberSight>,
     pub can_propose: bool,
     /// When a majority of the site last showed that it is there.
     pub majority_at: Moment,

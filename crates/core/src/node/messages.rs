@@ -8,7 +8,7 @@ use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
 use tidemark_wire::message::{Body, GatewayMessage};
 
 use super::Node;
-use crate::read::Sight;
+use crate::read::{MemberSight, Sight};
 use crate::{DiskError, Output, Queueing, Request, RowRequest, Ticket};
 
 impl Node {
@@ -22,7 +22,7 @@ impl Node {
             return Ok(());
         }
         match body {
-            Body::Member { envelope, time, readable_through, straggler, file } => {
+            Body::Member { envelope, time, readable_through, straggler, file, own_rows_through } => {
                 let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
                 if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
                     self.admit(from.member, restarted);
@@ -31,7 +31,9 @@ impl Node {
                     self.time.hear(now, time, Duration::ZERO);
                 }
                 if let Some(through) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
-                    self.members_sight.insert(from.member, Sight { through, straggler });
+                    let (of_all_rows, of_own_rows) =
+                        (Sight { through, straggler }, own_rows_through.or(straggler).unwrap_or(through));
+                    self.members_sight.insert(from.member, MemberSight { of_all_rows, of_own_rows });
                 }
                 if let Some(file) = file.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     self.hear_file(now, from.member, file);
@@ -154,9 +156,10 @@ impl Node {
                 let (readable_through, straggler) = (sight.map(|it| it.through), sight.and_then(|it| it.straggler));
                 let file =
                     (tells_file && envelope.is_hello()).then(|| Box::new(self.context.conduct_in_file().clone()));
+                let own_rows_through = file.is_some().then_some(self.replica.view.frontier.own.marks.late);
                 Output::send(
                     NodeId { member: to, ..self.id },
-                    Body::Member { envelope, time, readable_through, straggler, file },
+                    Body::Member { envelope, time, readable_through, straggler, file, own_rows_through },
                 )
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),

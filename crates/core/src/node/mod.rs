@@ -32,7 +32,7 @@ use crate::gateway::{Gateway, Reach, refuse};
 use crate::leader::{Leader, Wish};
 use crate::link_survey::LinkSurvey;
 use crate::network_time::NetworkTime;
-use crate::read::Sight;
+use crate::read::MemberSight;
 use crate::replica::{Replica, load_replica};
 use crate::site::PieceRecords;
 use crate::storage::Storage;
@@ -57,7 +57,7 @@ pub struct Node {
     detours: Detours,
     comparison: Comparison,
     /// What each other member last said that its reads see. Another site's awaited write waits for all of them.
-    members_sight: BTreeMap<u8, Sight>,
+    members_sight: BTreeMap<u8, MemberSight>,
     /// What each other member last said of its cluster file, and when. See [`files`].
     members_files: BTreeMap<u8, (Moment, Box<Conduct>)>,
     /// The last term in which it has logged its conduct as leader.

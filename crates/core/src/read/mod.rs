@@ -16,7 +16,7 @@ pub use self::awaited::Awaited;
 pub(crate) use self::readers::{Pin, Readers};
 pub use self::request::ReadRequest;
 pub use self::snapshot::{Snapshot, Step};
-pub(crate) use self::view::Sight;
+pub(crate) use self::view::{MemberSight, Sight};
 pub use self::view::{SchemaVersion, View};
 pub use self::wanted_rows::RowClaim;
 pub(crate) use self::wanted_rows::WantedRows;

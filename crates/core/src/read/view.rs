@@ -42,6 +42,14 @@ pub(crate) struct Sight {
     pub straggler: Option<Tick>,
 }
 
+/// What another node of the site last said of itself.
+#[derive(Clone, Copy)]
+pub(crate) struct MemberSight {
+    pub of_all_rows: Sight,
+    /// The last tick that reads of the site's own rows see there.
+    pub of_own_rows: Tick,
+}
+
 /// Identifies all that a node has of the schema at one moment. It changes whenever any part of that does.
 pub struct SchemaVersion(Weak<dyn Send + Sync>);
 
@@ -130,14 +138,30 @@ impl View {
     }
 
     /// The same for the reads at every node of this site, given what the `others` last said.
-    pub(crate) fn sight_of_site(&self, now: Moment, others: &BTreeMap<u8, Sight>) -> Sight {
+    pub(crate) fn sight_of_site(&self, now: Moment, others: &BTreeMap<u8, MemberSight>) -> Sight {
+        self.narrow_by_members(now, self.sight(now), others, |it| it.of_all_rows)
+    }
+
+    /// The same for reads of this site's own rows at the `others`.
+    pub(crate) fn sight_of_own_rows(&self, now: Moment, others: &BTreeMap<u8, MemberSight>) -> Sight {
+        let through = |through| Sight { through, straggler: None };
+        self.narrow_by_members(now, through(Tick::MAX), others, |it| through(it.of_own_rows))
+    }
+
+    fn narrow_by_members(
+        &self,
+        now: Moment,
+        own: Sight,
+        others: &BTreeMap<u8, MemberSight>,
+        part: impl Fn(&MemberSight) -> Sight,
+    ) -> Sight {
         let members = self.context.placement().nodes(self.site());
         let other_count = members.len() - 1;
-        let heard: Vec<_> = members.filter_map(|node| others.get(&node.member)).collect();
+        let heard: Vec<_> = members.filter_map(|node| others.get(&node.member)).map(part).collect();
         // A member that has said nothing since this node started may stand anywhere.
         let unheard = (heard.len() < other_count).then_some(Tick(0));
         let ticks = heard.iter().flat_map(|it| [Some(it.through), it.straggler]).chain([unheard]).flatten();
-        ticks.fold(self.sight(now), |sight, tick| self.narrow(now, sight, tick))
+        ticks.fold(own, |sight, tick| self.narrow(now, sight, tick))
     }
 
     /// Takes in a copy or a node that stands at `tick`.

@@ -29,19 +29,20 @@ mod unfinished_reseed;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Fragment, Moment, Position, SiteId, Stop, Workload, allocated};
+use tidemark_base::{Access, Fragment, Keys, Moment, Position, SiteId, Stop, Workload, allocated};
 
 pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
-pub(crate) use self::numbering::Numbering;
+pub(crate) use self::numbering::{Numbering, deletions_key, is_deletions_key};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
 pub(crate) use self::receipts::receipt_for_restored;
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::read::{Pin, ReadRequest, View};
+use crate::rules::Read;
 use crate::site::{Frontier, Limit, UnstoredChanges};
 use crate::{CopiesRead, DiskError, Sender};
 
@@ -109,6 +110,7 @@ pub(crate) struct Run<'a> {
     pub writes: WriteSet,
     pub reads: Reads,
     numbering: Numbering,
+    deleted_from: Vec<Fragment>,
     /// Only for a run that may have to be repeated.
     memo: Option<Memo>,
     /// The newest version that was read, deletions included. The run would have gone the same at any position since.
@@ -199,6 +201,7 @@ impl<'a> Run<'a> {
             writes: WriteSet::default(),
             reads: Reads::default(),
             numbering: Numbering::default(),
+            deleted_from: Vec::new(),
             memo: None,
             newest_seen: Position::MIN,
             seen: None,
@@ -264,6 +267,7 @@ impl<'a> Run<'a> {
             receipts: self.receipts,
             summary_changes,
             numbering: self.numbering,
+            deleted_from: self.deleted_from,
             reads,
             memo,
             newest_seen,
@@ -307,6 +311,11 @@ impl<'a> Run<'a> {
             None => self.committed(holding, &key, None)?.map(|row| row.version),
         };
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
+        if before.is_none() && self.discipline != Discipline::Snapshot && !self.numbering.has(fragment) {
+            deletions_key(self.rows.placement, fragment).inspect(|key| self.reads.push(Read::whole(Keys::One(key))));
+        } else if before.is_some() && value.is_none() && !self.deleted_from.contains(&fragment) {
+            self.deleted_from.push(fragment);
+        }
         let number = before.map_or_else(|| self.numbering.first_number(self.frontier, fragment), |number| number + 1);
         self.writes.insert(key, before, number, value);
         self.rows.is_bulk = self.writes.len() >= BULK_WRITES_MIN;

@@ -1,26 +1,49 @@
 //! The `_version`s that a run has given to new rows. They start above the highest that has been deleted from the fragment. That is in
 //! the frontier and under no key, so a run that is kept for later must be held against it apart from its reads.
+//!
+//! Another member of a group may be deleting at an earlier position. So each fragment of a group has a [`deletions_key`], which a
+//! deletion fences and an insert reads. Nothing is stored under it.
 
+use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, LayoutId};
+use tidemark_base::{Fragment, LayoutId, Placement};
 
 use crate::site::Frontier;
 
 /// More than the deletions during one run are likely to add.
 const HEADROOM: u64 = 1 << 20;
+/// It sorts after the rows, so that few scans meet it. A row whose key began so would only wait more often.
+const DELETIONS: [u8; 32] = [u8::MAX; 32];
+
+/// `None` unless several sites write the fragment, and clients see its numbers.
+pub(crate) fn deletions_key(placement: &Placement, fragment: Fragment) -> Option<Bytes> {
+    (is_shown(fragment) && placement.writers(fragment.owner).len() > 1).then(|| fragment.key(&DELETIONS))
+}
+
+pub(crate) fn is_deletions_key(key: &[u8]) -> bool {
+    key.strip_suffix(&DELETIONS).is_some_and(|prefix| prefix == &Fragment::of(key).prefix()[..])
+}
+
+/// Nobody is shown the number of an index's entry, or of the store's own records.
+fn is_shown(fragment: Fragment) -> bool {
+    fragment.table.layout >= LayoutId::PRIVATE && !fragment.table.is_index()
+}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Numbering(SmallVec<[(Fragment, u64); 2]>);
 
 impl Numbering {
-    /// For a new row. Nobody is shown the number of an index's entry, or of the store's own records.
+    /// For a new row.
     pub(super) fn first_number(&mut self, frontier: &Frontier, fragment: Fragment) -> u64 {
         let number = frontier.first_version_number(fragment);
-        let is_shown = fragment.table.layout >= LayoutId::PRIVATE && !fragment.table.is_index();
-        if is_shown && !self.0.contains(&(fragment, number)) {
+        if is_shown(fragment) && !self.0.contains(&(fragment, number)) {
             self.0.push((fragment, number));
         }
         number
+    }
+
+    pub(super) fn has(&self, fragment: Fragment) -> bool {
+        self.0.iter().any(|&(it, _)| it == fragment)
     }
 
     pub fn holds(&self, frontier: &Frontier) -> bool {

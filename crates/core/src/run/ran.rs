@@ -36,6 +36,8 @@ pub(crate) struct Ran {
     pub receipts: Vec<tidemark_wire::stream::Write>,
     pub summary_changes: SummaryChanges,
     pub numbering: Numbering,
+    /// Where it has deleted rows, whether or not its program asked to commit.
+    pub deleted_from: Vec<Fragment>,
     pub reads: Reads,
     pub memo: Option<Memo>,
     pub newest_seen: Position,

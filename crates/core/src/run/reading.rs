@@ -1,7 +1,9 @@
 //! How a run reads rows, and keeps the read rule as its discipline says.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Stop, Summary};
+use tidemark_base::{
+    Access, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Span, Stop, Summary, Tick,
+};
 
 use super::memo::Scan;
 use super::{
@@ -193,5 +195,33 @@ impl<'a> Run<'a> {
         let page = page.and_then(|it| self.page_beneath_reseed(it, scan.direction)).map_err(|it| self.fail(it))?;
         self.newest_seen = self.newest_seen.max(page.newest_left_out);
         self.check_still_held(scan.span.fragment()).map(|()| page)
+    }
+}
+
+/// What the leader asks about rows outside any transaction. None of it counts as a read.
+impl Run<'_> {
+    /// The position of the last write to any of `keys`, unless there are too many of them to tell quickly.
+    pub(crate) fn last_write(&self, keys: Keys) -> Option<Position> {
+        let span = match keys {
+            Keys::One(key) => return Some(self.rows.get(key, self.at).ok()?.map_or(Position::MIN, |it| it.position)),
+            Keys::Span(start, end) => Span { start: Bytes::copy_from_slice(start), end: Bytes::copy_from_slice(end) },
+        };
+        let page = self.rows.scan(&span, self.at, Direction::Forward, usize::MAX).ok()?;
+        let last = page.versions.iter().map(|(_, version)| version.position).max();
+        (page.covered == span).then_some(last.unwrap_or(Position::MIN))
+    }
+
+    /// The values that `key` has had since the tick `from`, newest first, down to the one that it had then. `None` is for a time
+    /// at which it had no row, or one that cannot be read.
+    pub(crate) fn values_since(&self, key: &[u8], from: Tick) -> Vec<Option<Bytes>> {
+        let (mut values, mut at) = (Vec::new(), self.at);
+        loop {
+            let version = self.rows.get(key, at).ok().flatten();
+            let earlier = version.as_ref().map(|it| it.position).filter(|it| it.tick > from);
+            values.push(version.and_then(|it| it.value));
+            let Some(position) = earlier else { return values };
+            // No other site reads between two of a site's writes in one tick.
+            at = Position::end_of(position.tick.previous());
+        }
     }
 }

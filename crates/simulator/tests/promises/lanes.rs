@@ -6,6 +6,7 @@
 mod leases;
 mod long_writes;
 mod many_fences;
+mod new_leaders;
 mod paused_leaders;
 mod ports;
 

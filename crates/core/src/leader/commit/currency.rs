@@ -5,24 +5,25 @@ use std::collections::BTreeMap;
 
 use tidemark_base::{Keys, LayoutId, Mode, Position, SiteId, Tick};
 
-use super::environment::Environment;
+use super::environment::{Environment, rows_at};
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::contacts::watches::watched_after;
-use crate::run::Ran;
+use crate::rules::Read;
+use crate::run::{Ran, is_deletions_key};
 use crate::site::SchemaState;
 
 #[derive(Default)]
 pub(super) struct Currency {
-    /// For each writer, the waits that its next ping may end.
-    unassured: BTreeMap<SiteId, Vec<Blocker>>,
+    /// For each writer, the waits that its next ping or mark may end.
+    waits: BTreeMap<SiteId, Vec<Blocker>>,
 }
 
 impl Currency {
-    pub fn note_ping(&mut self, from: SiteId, waiting: &mut Waiting) {
-        self.unassured.remove(&from).into_iter().flatten().for_each(|blocker| waiting.wake(blocker));
+    pub fn note_news(&mut self, from: SiteId, waiting: &mut Waiting) {
+        self.waits.remove(&from).into_iter().flatten().for_each(|blocker| waiting.wake(blocker));
     }
 
     /// What a run in the tick `at` must wait for, if it could lack a write that was answered before its transaction came.
@@ -42,11 +43,12 @@ impl Currency {
             return None;
         }
         // No other site can have a later version of a row that this writes, since that would have had to read this one.
+        // A deletion at a later position has no bearing on a new row's number.
         // A block that lost at a `FOR UPDATE` had not come to its writes yet.
         let is_written = |keys| {
             let Keys::One(key) = keys else { return false };
             let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
-            ran.writes.get(key).is_some() || rehearsed.any(|row| row == key)
+            ran.writes.get(key).is_some() || is_deletions_key(key) || rehearsed.any(|row| row == key)
         };
         // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
@@ -54,6 +56,9 @@ impl Currency {
         let own_reads = ran.reads.outline().map(|read| (read.keys.fragment(), read.summary, Some(read.keys)));
         let blocks_reads = it.reliance.iter().flat_map(|it| it.reads.iter()).map(|(it, summary)| (it, summary, None));
         let (mut awaited, mut unassured, now) = (at, None, env.now);
+        // A lease stops the clock for a block that may go on to read other rows.
+        let (may_look_ahead, mut unmarked) =
+            (it.joining().is_none() && !env.pending.frontier.has_late_lane(), Vec::new());
         // The first tick that is above all that `writer` can have answered without this site.
         let past_answers = |contacts: &Contacts, writer, floor: Option<Tick>| {
             let began = leased_at.unwrap_or_else(|| arrival + contacts.time_lead(now, writer));
@@ -85,7 +90,16 @@ impl Currency {
                     _ if goes_on_stale => continue,
                     _ => assurance.map(|it| it.floor),
                 };
-                let needed = past_answers(env.contacts, writer, floor);
+                let mut needed = past_answers(env.contacts, writer, floor);
+                // The clock trails the slowest copy, but a copy that is ahead of it shows whether there is anything to wait for.
+                let mark = env.pending.frontier.promises(writer).marks.late;
+                if let Some(keys) = keys.filter(|_| needed > at && mark > at && may_look_ahead) {
+                    if mark.next() < needed {
+                        unmarked.extend((!unmarked.contains(&writer)).then_some(writer));
+                    } else if let Some(last) = last_write(context, env, keys, needed.previous()) {
+                        needed = last.next();
+                    }
+                }
                 if needed > awaited {
                     (awaited, unassured) = (needed, assurance.is_none().then_some(writer));
                 }
@@ -95,11 +109,20 @@ impl Currency {
             }
         }
         let blocker = (awaited > at).then(|| Blocker::clock(it.lane, awaited))?;
-        if let Some(writer) = unassured.filter(|&writer| !env.contacts.is_silent(env.now, writer)) {
-            self.unassured.entry(writer).or_default().push(blocker.clone());
+        for writer in unassured.into_iter().chain(unmarked).filter(|&writer| !env.contacts.is_silent(env.now, writer)) {
+            self.waits.entry(writer).or_default().push(blocker.clone());
         }
         Some(blocker)
     }
+}
+
+/// The tick of the last write to any of `keys` up to the tick `through`, if the copy is complete that far and can tell.
+fn last_write(context: &Context, env: &Environment, keys: Keys, through: Tick) -> Option<Tick> {
+    let (at, holding) = (Position::end_of(through), context.holding(keys.fragment())?);
+    if env.pending.frontier.limit(context.placement(), holding, Read::whole(keys), at).is_some() {
+        return None;
+    }
+    rows_at(env.now, env.view, env.pending, at).last_write(keys).map(|position| position.tick)
 }
 
 /// The changes, fenced here or adopted, to what a run in the tick `at` has read of the catalog from below them. Each is given by its

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, Tick};
+use tidemark_base::{Lane, Moment, Position, Tick};
 use tidemark_wire::promises::Sites;
 
 use super::needs::Needs;
@@ -18,16 +18,17 @@ use crate::leader::intents::Witnessed;
 use crate::leader::pending::Pending;
 use crate::leader::streams::sender::Sender;
 use crate::leader::time::clocks::Clocks;
-use crate::read::Sight;
+use crate::read::MemberSight;
+use crate::run::{Discipline, Run};
 use crate::site::Limit;
-use crate::{Finished, Outcome, Output, View};
+use crate::{Budget, Finished, Outcome, Output, View};
 
 /// The rest of the leader, lent to the scheduler for one call.
 pub(in crate::leader) struct Environment<'a> {
     pub now: Moment,
     pub time: Tick,
     pub view: &'a Arc<View>,
-    pub members_sight: &'a BTreeMap<u8, Sight>,
+    pub members_sight: &'a BTreeMap<u8, MemberSight>,
     pub is_congested: bool,
     pub is_thread_busy: bool,
     pub is_disk_full: bool,
@@ -113,6 +114,12 @@ impl Environment<'_> {
         it.limit = limit;
         self.outlook().hopeless(it).map_or(Ok(()), |refusal| Err(Decision::End(Outcome::Refused(refusal))))
     }
+}
+
+/// The rows `at` a position, with those that have only been proposed.
+pub(super) fn rows_at<'a>(now: Moment, view: &'a View, pending: &'a Pending, at: Position) -> Run<'a> {
+    let budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
+    Run::new(view, &pending.frontier, Some(&pending.overlay), (Discipline::Serial, at), now, budget)
 }
 
 impl Decision {

@@ -5,8 +5,10 @@ use smallvec::SmallVec;
 use tidemark_base::{Fragment, Keys, SiteId, Span};
 use tidemark_wire::promises::Sites;
 
+use super::transaction::Transaction;
 use crate::context::Context;
 use crate::rules::Written;
+use crate::run::{Ran, deletions_key};
 
 /// A transaction that writes more rows than this fences ranges instead.
 const ROW_SPANS_MAX: usize = 16;
@@ -24,6 +26,8 @@ pub(in crate::leader) struct Needs {
     pub peers: Sites,
     /// The keys and ranges that need no fence, but an intent. See [`Self::add_carried`].
     pub unfenced: (Vec<Bytes>, Vec<Span>),
+    /// The [`deletions_key`]s that its fence must cover too. Any number of this site's fences may have the same one.
+    pub deletions: Vec<Bytes>,
 }
 
 impl Needs {
@@ -48,6 +52,13 @@ impl Needs {
         self.unfenced = (keys, ranges.iter().filter(|range| is_wanted(range.fragment())).cloned().collect());
     }
 
+    /// A last try may delete what its rehearsal has only locked.
+    pub fn add_deletions(&mut self, context: &Context, it: &Transaction, ran: &Ran) {
+        let fragments =
+            self.fragments.iter().filter(|fragment| it.is_last_try() || ran.deleted_from.contains(fragment));
+        self.deletions = fragments.filter_map(|&fragment| deletions_key(context.placement(), fragment)).collect();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.fragments.is_empty()
     }
@@ -55,7 +66,7 @@ impl Needs {
     /// All that needs a fence.
     pub fn written(&self) -> impl Iterator<Item = Keys<'_>> {
         let ranges = self.ranges.iter().map(|range| Keys::Span(&range.start, &range.end));
-        self.keys.iter().map(|key| Keys::One(key)).chain(ranges)
+        self.keys.iter().chain(&self.deletions).map(|key| Keys::One(key)).chain(ranges)
     }
 
     /// All the writes, as the write rule takes them.
@@ -86,6 +97,11 @@ impl Needs {
             }
         }
         spans.extend(self.ranges.iter().map(|it| if wrong_guesses < 2 { it.clone() } else { it.fragment().span() }));
+        for key in &self.deletions {
+            if !spans.iter().any(|span| span.contains(key)) {
+                spans.push(Span::prefix(key));
+            }
+        }
         spans
     }
 

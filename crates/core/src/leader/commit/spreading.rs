@@ -20,18 +20,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
+use tidemark_base::{Access, Fragment, Keys, LayoutId, Moment, Position, SiteId, TableId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 use tidemark_wire::stream::Update;
 
-use super::environment::Environment;
+use super::environment::{Environment, rows_at};
+use crate::View;
 use crate::context::Context;
 use crate::leader::contacts::watches::RowChange;
 use crate::leader::pending::Pending;
-use crate::run::{Discipline, Ran, Run};
-use crate::{Budget, View};
+use crate::run::Ran;
 
 /// A transaction that writes more rows than this is taken to change every summary.
 const COMPARED_ROWS_MAX: usize = 256;
@@ -68,6 +68,7 @@ struct Commit {
     /// Those that cannot see it yet, and that the answer would name.
     holders: Sites,
     /// Those that hold its rows under `await_holders`, which every node must show. The schema concerns only the sites' leaders.
+    /// It has this site only for a group's rows, which a node may have and yet be unable to read.
     of_rows: Sites,
     /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for. It has this site
     /// if the standby was asked for, and there is none.
@@ -116,8 +117,12 @@ impl Spreading {
     /// until more is known, which they stay if this leader is lost.
     pub fn note_commit(&mut self, env: &mut Environment, committer: Committer, ran: &Ran) -> Option<Vec<SiteId>> {
         let position = committer.position;
+        let unspread = self
+            .earlier
+            .as_ref()
+            .map(|&(tick, _)| (tick.min(position.tick) - self.context.tuning.timeouts.holders_wait(), tick));
         let watched = |env: &mut Environment, fragment| {
-            let rows = || changed_rows(env.now, env.view, env.pending, (ran, position), fragment);
+            let rows = || changed_rows(env.now, env.view, env.pending, (ran, position), fragment, unspread);
             env.contacts.note_write(env.now, position.tick, fragment, rows)
         };
         self.begin(
@@ -189,6 +194,7 @@ impl Spreading {
             pending.record(Event::SpreadThrough(tick));
         }
         let own_sight = LazyCell::new(|| env.view.sight_of_site(now, env.members_sight));
+        let followers_sight = LazyCell::new(|| env.view.sight_of_own_rows(now, env.members_sight));
         self.commits.retain_mut(
             |Commit { position, tick, users, users_until, holders, of_rows, straggling, change, began, .. }| {
                 let may_miss = now < *users_until;
@@ -197,6 +203,7 @@ impl Spreading {
                 });
                 holders.retain(|&mut holder| {
                     if holder == self.context.site {
+                        let own_sight = if of_rows.contains(&holder) { *own_sight } else { *followers_sight };
                         let has_it = own_sight.through >= *tick;
                         straggling.extend(own_sight.straggler.filter(|it| has_it && *it < *tick).map(|_| holder));
                         return !has_it;
@@ -242,7 +249,9 @@ impl Spreading {
                 commit.holders.extend(context.holding(fragment).iter().flat_map(|it| it.audience.iter().copied()));
                 commit.of_rows.extend_from_slice(context.holders_of_rows(fragment));
                 let is_of_group = !fragment.is_schema() && context.placement().writers(fragment.owner).len() > 1;
-                commit.holders.extend(is_of_group.then_some(context.site));
+                let has_followers = !fragment.is_schema() && context.placement().nodes(context.site).len() > 1;
+                commit.holders.extend((is_of_group || has_followers).then_some(context.site));
+                commit.of_rows.extend(is_of_group.then_some(context.site));
             }
             if awaits_standby {
                 match survivor_for(context, fragment) {
@@ -254,7 +263,10 @@ impl Spreading {
             }
             let watched = context.users_of_rows(fragment).next().and_then(|_| watched(env, fragment));
             let may_miss = |&user: &_| {
-                let due = if env.contacts.counts_on(env.now, user, table) { Some(commit.tick) } else { watched };
+                let due = match env.contacts.counts_on(env.now, user, table) {
+                    true => Some(commit.tick),
+                    false => watched.filter(|_| env.contacts.watches_for(env.now, user, table)),
+                };
                 due.is_some_and(|tick| !env.contacts.can_see(user, tick))
             };
             commit.users.extend(context.users_of_rows(fragment).filter(may_miss));
@@ -286,28 +298,39 @@ fn any_rows(fragment: Fragment) -> Vec<RowChange> {
     vec![RowChange { key: Bytes::copy_from_slice(&fragment.prefix()), values: None }]
 }
 
-/// What a run that is about to commit `at` a position does to `fragment`.
+/// What a run that is about to commit `at` a position does to `fragment`. What earlier leaders did to the same rows between
+/// the ticks `unspread` counts too, since this one does not know which of their answers are waiting.
 fn changed_rows(
     now: Moment,
     view: &View,
     pending: &Pending,
     (ran, at): (&Ran, Position),
     fragment: Fragment,
+    unspread: Option<(Tick, Tick)>,
 ) -> Vec<RowChange> {
     if ran.writes.len() > COMPARED_ROWS_MAX || !ran.ranges().is_empty() {
         return any_rows(fragment);
     }
-    let stored = |key: &[u8]| {
-        let budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
-        let mut run = Run::new(view, &pending.frontier, Some(&pending.overlay), (Discipline::Serial, at), now, budget);
-        run.peek(key).ok().flatten()
-    };
+    let stored = |key: &[u8]| rows_at(now, view, pending, at).peek(key).ok().flatten();
     let before = |key: &[u8]| ran.memo.as_ref().and_then(|memo| memo.value_of(key).cloned()).or_else(|| stored(key));
     let rows = ran.writes.within(fragment).map(|(key, existed, value)| RowChange {
         key: key.clone(),
         values: value.filter(|_| existed).and_then(|after| Some((before(key)?, after.clone()))),
     });
-    rows.collect()
+    let mut rows = Vec::from_iter(rows);
+    if let Some((from, through)) = unspread {
+        let run = rows_at(now, view, pending, at);
+        for (key, ..) in ran.writes.within(fragment) {
+            // Once this leader has written the row, it knows.
+            if run.last_write(Keys::One(key)).is_none_or(|last| last.tick <= through) {
+                let values = run.values_since(key, from);
+                let change =
+                    |it: &[Option<Bytes>]| RowChange { key: key.clone(), values: it[1].clone().zip(it[0].clone()) };
+                rows.extend(values.windows(2).map(change));
+            }
+        }
+    }
+    rows
 }
 
 /// One for each kind of table and each owner.

@@ -51,11 +51,17 @@ impl Contacts {
         tables: impl Iterator<Item = (LayoutId, bool)>,
     ) {
         let before = self.assurances.late.take();
+        // The log shows the late lane's tables and summaries. An earlier leader's assurances may cover any other table, and may
+        // date from before the lane's present terms.
+        let settled = frontier.clock(Lane::Late) - self.context.tuning.timeouts.holders_wait();
+        let is_logged = |table| {
+            let terms = frontier.own.late.iter().filter(|(it, _)| it.table.layout == table);
+            terms.map(|(_, terms)| terms.from).max().is_some_and(|from| from <= settled)
+        };
         let since = |(table, is_news)| match &before {
             #[cfg(debug_assertions)]
             None if crate::Mistake::ForgetEarlierAssurances.is_planted() => (table, Moment(0)),
-            // The log shows the late lane's tables and summaries. An earlier leader's assurances may cover any other table.
-            None if frontier.own.late.keys().any(|it| it.table.layout == table) => (table, Moment(0)),
+            None if is_logged(table) => (table, Moment(0)),
             _ if is_news => (table, before.as_ref().and_then(|it| it.get(&table).copied()).unwrap_or(now)),
             _ => (table, Moment(0)),
         };
@@ -99,11 +105,11 @@ impl Contacts {
         (moment < *until).then_some(assurance)
     }
 
-    /// For a ping that is about to answer the latest from `holder`.
-    pub(super) fn assure(&mut self, now: Moment, holder: SiteId) -> Option<Assurance> {
+    /// For a ping that is about to answer the latest from `holder`. The next leader may start from any of `frontiers`.
+    pub(super) fn assure(&mut self, now: Moment, holder: SiteId, frontiers: [&Frontier; 2]) -> Option<Assurance> {
         self.assurances.raise_floor(now);
         let timeouts = &self.context.tuning.timeouts;
-        let late = self.assurances.late.as_ref()?.keys().copied().collect();
+        let mut late = Vec::from_iter(self.assurances.late.as_ref()?.keys().copied());
         let contact = self.sites.get_mut(&holder)?;
         // A holder gets no stream until it has answered this leader, so it could not reach the floor yet.
         if contact.round_trip.is_none() || contact.is_silent(now, timeouts.silence) {
@@ -111,7 +117,21 @@ impl Contacts {
             return None;
         }
         contact.assurances.given_until = contact.heard.as_ref()?.at + timeouts.assurance_at_writer();
-        let watched = self.assurances.watches.offer(now, now + timeouts.assurance_at_writer());
+        let mut watched = self.assurances.watches.offer(now, now + timeouts.assurance_at_writer(), holder, frontiers);
+        // The next leader may find any table of the late lane to be late, and then watches only the lane's summary.
+        let found_late = late.len();
+        for (fragment, terms) in frontiers.iter().flat_map(|frontier| frontier.own.late.iter()) {
+            let table = fragment.table;
+            if late[..found_late].contains(&table.layout) {
+                continue;
+            }
+            late.extend((!late.contains(&table.layout)).then_some(table.layout));
+            let is_kept = |it: &&Frontier| it.own.late.get(fragment).is_none_or(|it| it.summary == terms.summary);
+            if let Some(summary) = terms.summary.as_ref().filter(|_| frontiers.iter().all(is_kept)) {
+                let (watched, watch) = (watched.get_or_insert_default(), (table, summary.clone(), Tick(0)));
+                watched.extend((!watched.contains(&watch)).then_some(watch));
+            }
+        }
         #[cfg(debug_assertions)]
         if crate::Mistake::AssureWithoutFloor.is_planted() {
             return Some(Assurance { floor: Tick(0), late, watched });

@@ -105,7 +105,7 @@ impl Contacts {
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
-        self.hear_wishes(now, ping.wishes.as_deref().unwrap_or_default());
+        self.hear_wishes(now, from.site, ping.wishes.as_deref().unwrap_or_default());
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
         let (echo, held) = reply.echo;
         self.note_proof(now, from.site, reply.echo, reply.doubt);
@@ -154,7 +154,7 @@ impl Contacts {
             let contact = self.contact(site);
             contact.pinged_at = now;
             contact.awaited.retain(|&tick| tick > visible_through(site));
-            let assurance = self.assure(now, site);
+            let assurance = self.assure(now, site, [&host.replica.view.frontier, pending]);
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
             let acquaintance = Acquaintance {

@@ -5,8 +5,9 @@
 //! other waits for its own clock.
 //!
 //! Which summaries are watched only decides who waits. They are those of the lanes, and those that the catalog's functions or the
-//! holders read, for as long as most writes leave them alone.
+//! holders read, for as long as most writes leave them alone. One that only some holders have asked for binds the writer only to those.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,8 +22,11 @@ const WISHES_MAX: usize = 16;
 /// A change adds this much to a summary's debt, and any other write takes one off. At the most, its readers wait until that is paid.
 const DEBT_PER_CHANGE: u32 = 4;
 const DEBT_MAX: u32 = 32;
-/// A debt ends this long after the last change. A wish starts with that of one change, for a shorter time.
+/// A debt that keeps a summary from being watched ends this long after the last change, since it may come from loading the table.
+/// Until other writes have paid one, each further pardon takes twice as long, and allows only one change.
+/// A wish starts with the debt of one change, and gets its first pardon after its [`TRIAL`].
 const FORGIVEN_AFTER: Duration = Duration::from_secs(5);
+const DOUBLINGS_MAX: u32 = 16;
 const TRIAL: Duration = Duration::from_secs(1);
 const UNWANTED_AFTER: Duration = Duration::from_secs(60);
 
@@ -31,7 +35,7 @@ enum Source {
     /// A change waits for a fence in any case, and the lanes' chooser drops a summary that has too many.
     Lanes,
     Catalog,
-    Holder,
+    Holder(SiteId),
 }
 
 /// A row that a transaction writes, or with the prefix of a fragment as its `key`, any of those rows.
@@ -61,40 +65,69 @@ impl Watches {
         let floor = self.last_written.get(&table.layout).copied().unwrap_or_default();
         let is_full = self.watches.len() >= WATCHES_MAX;
         let will_do = |it: &&mut Watch| it.table == table && it.summary == *summary;
+        let holder = if let Source::Holder(holder) = source { Some(holder) } else { None };
         if let Some(watch) = self.watches.iter_mut().find(will_do) {
+            watch.audience.entry(holder).or_insert(floor);
             watch.wanted_at = now;
             watch.is_offered |= source == Source::Lanes;
         } else if !is_full {
-            let debt = if source == Source::Holder { DEBT_PER_CHANGE } else { 0 };
+            let debt = if holder.is_some() { DEBT_PER_CHANGE } else { 0 };
             self.watches.push(Watch {
                 table,
                 summary: summary.clone(),
                 floor,
+                audience: BTreeMap::from([(holder, floor)]),
                 is_offered: debt == 0,
                 binds_until: self.inherited_until,
                 debt,
                 forgiven_at: now + TRIAL,
+                pardons: 0,
                 wanted_at: now,
             });
         }
     }
 
-    /// For an assurance that lasts no longer than `until`.
-    pub fn offer(&mut self, now: Moment, until: Moment) -> Option<Vec<(TableId, Summary, Tick)>> {
+    /// For an assurance to `holder` that lasts no longer than `until`. The next leader may start from any of `frontiers`.
+    pub fn offer(
+        &mut self,
+        now: Moment,
+        until: Moment,
+        holder: SiteId,
+        frontiers: [&Frontier; 2],
+    ) -> Option<Vec<(TableId, Summary, Tick)>> {
         let offered = self.watches.iter_mut().filter(|it| it.is_offered && now < it.wanted_at + UNWANTED_AFTER);
-        let offered = Vec::from_iter(offered.map(|watch| {
+        let offered = offered.filter(|watch| frontiers.iter().all(|frontier| watch.outlasts_leader(frontier)));
+        let offered = Vec::from_iter(offered.filter_map(|watch| {
+            let since = [None, Some(holder)].iter().filter_map(|it| watch.audience.get(it)).min()?;
             watch.binds_until = until;
-            (watch.table, watch.summary.clone(), watch.floor)
+            Some((watch.table, watch.summary.clone(), watch.floor.max(*since)))
         }));
         (!offered.is_empty()).then_some(offered)
     }
 }
 
 impl Watch {
+    /// In the late lane a new leader answers at once, and knows only the summaries that are in the log.
+    fn outlasts_leader(&self, frontier: &Frontier) -> bool {
+        let terms = || frontier.own.late.iter().filter(|(it, _)| it.table.layout == self.table.layout);
+        let mut logged = terms().filter(|(it, _)| it.table == self.table).filter_map(|(_, it)| it.summary.as_ref());
+        terms().next().is_none() || logged.any(|summary| summary.covers(&self.summary))
+    }
+
+    fn pardon(&mut self) {
+        self.debt = if self.pardons == 0 { 0 } else { DEBT_MAX - DEBT_PER_CHANGE };
+        (self.is_offered, self.pardons) = (true, (self.pardons + 1).min(DOUBLINGS_MAX));
+    }
+
     fn count(&mut self, now: Moment, is_change: bool) {
-        match is_change {
-            true => (self.debt, self.forgiven_at) = ((self.debt + DEBT_PER_CHANGE).min(DEBT_MAX), now + FORGIVEN_AFTER),
-            false => self.debt = self.debt.saturating_sub(1),
+        if is_change {
+            self.debt = (self.debt + DEBT_PER_CHANGE).min(DEBT_MAX);
+            self.forgiven_at = now + FORGIVEN_AFTER * (1 << self.pardons);
+        } else {
+            self.debt = self.debt.saturating_sub(1);
+        }
+        if self.debt == 0 {
+            self.pardons = 0;
         }
         self.is_offered = self.debt == 0 || self.is_offered && self.debt < DEBT_MAX;
     }
@@ -112,8 +145,10 @@ impl Contacts {
         }
     }
 
-    pub(super) fn hear_wishes(&mut self, now: Moment, wishes: &[(TableId, Summary)]) {
-        wishes.iter().for_each(|(table, summary)| self.assurances.watches.want(now, *table, summary, Source::Holder));
+    pub(super) fn hear_wishes(&mut self, now: Moment, holder: SiteId, wishes: &[(TableId, Summary)]) {
+        wishes
+            .iter()
+            .for_each(|(table, summary)| self.assurances.watches.want(now, *table, summary, Source::Holder(holder)));
     }
 
     /// Takes in what the catalog's functions read of other sites' rows.
@@ -136,15 +171,20 @@ impl Contacts {
         for (table, summary) in watches.of_catalog.clone().into_iter().filter(|it| is_due(it.0)) {
             watches.want(now, table, &summary, Source::Catalog);
         }
-        for watch in watches.watches.iter_mut().filter(|it| now >= it.forgiven_at) {
-            (watch.debt, watch.is_offered) = (0, true);
-        }
+        watches.watches.iter_mut().filter(|it| !it.is_offered && now >= it.forgiven_at).for_each(Watch::pardon);
         watches.spreading.retain(|_, (_, until)| now < *until);
     }
 
     /// Whether a holder may count on some writes to this late table waiting for it.
     pub fn is_watching(&self, now: Moment, table: LayoutId) -> bool {
         self.assurances.watches.watches.iter().any(|it| it.table.layout == table && now < it.binds_until)
+    }
+
+    /// Whether `holder` is among those that a watched change of this late table waits for.
+    pub fn watches_for(&self, now: Moment, holder: SiteId, table: LayoutId) -> bool {
+        let Watches { watches, inherited_until, .. } = &self.assurances.watches;
+        let mut audience = watches.iter().filter(|it| it.table.layout == table).flat_map(|it| it.audience.keys());
+        now < *inherited_until || audience.any(|it| it.is_none_or(|it| it == holder))
     }
 
     /// A transaction commits in `tick`, with these `rows` of `fragment`. Returns the tick that the holders must see before it is answered.

@@ -109,3 +109,31 @@ fn an_exact_reader_allows_for_a_writer_whose_clock_is_ahead() -> Script {
     assert!(tidemark_core::Mistake::TrustWallClocks.plant(misses_behind_a_fast_clock)? > 0);
     Ok(())
 }
+
+#[test]
+fn a_quiet_sites_writes_cease_to_wait_if_they_all_change_the_summary() -> Script {
+    let mut cluster = start_late()?;
+    let top = cluster.roles(TOP)[0];
+    let mut waited = Vec::new();
+    for amount in [-1, 1].repeat(12) {
+        cluster.run_for(millis(6000))?;
+        let write = add(&cluster, amount);
+        waited.push(time(&mut cluster, top, write)? > millis(20));
+    }
+    assert!(waited[0] && !waited[16..].contains(&true), "{waited:?}");
+    cluster.finish().map(drop)
+}
+
+/// Only LOW has asked about the row so far, so the sell-out does not wait for MIDDLE.
+#[test]
+fn a_holder_that_begins_to_read_a_summary_misses_no_change_of_it() -> Script {
+    let mut cluster = start_late()?;
+    let (top, middle) = (cluster.roles(TOP)[0], cluster.roles(MIDDLE)[0]);
+    for amount in [-1, 1].repeat(3) {
+        cluster.write(top, add(&cluster, amount))?;
+        let has_room = booking_if_room(&cluster).remove(0);
+        let booking = vec![has_room, Op::put(cluster.place("berths", "MIDDLE"), 1)];
+        time(&mut cluster, middle, booking)?;
+    }
+    cluster.finish().map(drop)
+}

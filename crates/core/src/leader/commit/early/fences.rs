@@ -22,6 +22,7 @@ use crate::leader::commit::waiting::{Blocker, Waiting};
 use crate::leader::contacts::Contacts;
 use crate::leader::pending::Pending;
 use crate::rules::{Covered, HeldFence, write_rule};
+use crate::run::is_deletions_key;
 
 pub(in crate::leader) struct Fences {
     context: Arc<Context>,
@@ -205,7 +206,8 @@ impl Fences {
             if let Some(span) = spans.iter().find(|span| self.taken.contains_key(&span.start)) {
                 return Some(Blocker::Row(span.start.clone()));
             }
-            self.taken.extend(spans.iter().map(|span| (span.start.clone(), fence)));
+            let rows = spans.iter().filter(|span| !is_deletions_key(&span.start));
+            self.taken.extend(rows.map(|span| (span.start.clone(), fence)));
         }
         self.ask(fence, spans.into(), needs.peers.clone(), None, pending);
         claim.own = Some(fence);

@@ -89,7 +89,7 @@ impl LateLane {
         // readers and the tides. Only rows that others want too come here. It is not for rows that are leaving this lane in bulk.
         // A block's last try is the exception: it must win, and few blocks get that far.
         let fences_queued = it.joining().is_some() && (self.terms.wants_late_lane(frontier) || it.is_last_try());
-        let needs = LateNeeds::of(
+        let mut needs = LateNeeds::of(
             &self.context,
             &frontier.own,
             &written,
@@ -97,6 +97,7 @@ impl LateLane {
             if fences_queued { queued } else { &[] },
             &whole,
         );
+        needs.fenced.add_deletions(&self.context, it, ran);
         if needs.writes_early
             && !needs.writes_late
             && !it.has_left_early

@@ -22,6 +22,7 @@ impl Scheduler {
     }
 
     pub fn note_mark(&mut self, writer: SiteId) {
+        self.currency.note_news(writer, &mut self.transactions.waiting);
         self.transactions.waiting.wake(Blocker::Mark(writer));
     }
 
@@ -32,7 +33,7 @@ impl Scheduler {
     }
 
     pub fn note_ping(&mut self, from: SiteId) {
-        self.currency.note_ping(from, &mut self.transactions.waiting);
+        self.currency.note_news(from, &mut self.transactions.waiting);
         self.transactions.waiting.wake(Blocker::Ping);
         self.spreading.note_ping();
     }

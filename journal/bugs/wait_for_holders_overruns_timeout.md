@@ -1,0 +1,18 @@
+# The wait for holders overruns `statement_timeout`
+
+**Open.** Found by an independent reading of the manual's limits (L36). J12 and the second half of J62 are the same wait.
+
+**How it shows.** With a timeout of 100 ms and a holder that has just been cut off, a write is answered after 1.05 s.
+
+**Cause.** The write has committed, and the holder may book by the old row until its assurance ends. At the deadline, each answer breaks a promise:
+
+| answer | what it breaks |
+| --- | --- |
+| Success | The holder can still sell the closed berth (P26). |
+| `57014` | That means no effect. |
+| `40003` | The manual says that such a write is never refused (C69). Every replan with a timeout under its furthest holder's round trip would end unknown, with no fault. |
+| None yet, as now | P50. It costs only time, so it is kept. |
+
+**What a fix needs.** A write with a short timeout would have to take its holders' assurances back before it commits. Their bookings would then wait for their clocks at each such write. This has not been tried.
+
+**Test.** The script of this name, which is expected to fail.
