@@ -5,7 +5,6 @@ use smallvec::SmallVec;
 use tidemark_base::{Fragment, Keys, SiteId, Span};
 use tidemark_wire::promises::Sites;
 
-use super::transaction::Transaction;
 use crate::context::Context;
 use crate::rules::Written;
 use crate::run::{Ran, deletions_key};
@@ -53,9 +52,8 @@ impl Needs {
     }
 
     /// A last try may delete what its rehearsal has only locked.
-    pub fn add_deletions(&mut self, context: &Context, it: &Transaction, ran: &Ran) {
-        let fragments =
-            self.fragments.iter().filter(|fragment| it.is_last_try() || ran.deleted_from.contains(fragment));
+    pub fn add_deletions(&mut self, context: &Context, ran: &Ran, is_last_try: bool) {
+        let fragments = self.fragments.iter().filter(|fragment| is_last_try || ran.deleted_from.contains(fragment));
         self.deletions = fragments.filter_map(|&fragment| deletions_key(context.placement(), fragment)).collect();
     }
 

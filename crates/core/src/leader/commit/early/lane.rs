@@ -75,7 +75,7 @@ impl EarlyLane {
         };
         let (keys, ranges) = (|| ran.writes.keys().chain(queued), if indexes.is_empty() { ranges } else { &indexes });
         let mut needs = Needs::of(&self.context, keys(), ranges);
-        needs.add_deletions(&self.context, it, ran);
+        needs.add_deletions(&self.context, ran, it.is_last_try());
         if env.pending.frontier.own.panel.is_some() {
             needs.add_carried(&self.context, keys(), ranges);
         }

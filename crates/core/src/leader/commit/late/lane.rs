@@ -97,7 +97,7 @@ impl LateLane {
             if fences_queued { queued } else { &[] },
             &whole,
         );
-        needs.fenced.add_deletions(&self.context, it, ran);
+        needs.fenced.add_deletions(&self.context, ran, it.is_last_try());
         if needs.writes_early
             && !needs.writes_late
             && !it.has_left_early
