@@ -7,6 +7,7 @@ mod connection;
 mod control;
 mod endpoints;
 mod scram;
+mod signatures;
 mod socket;
 mod topology;
 mod writer;

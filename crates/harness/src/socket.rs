@@ -64,8 +64,9 @@ fn connector(authority: &str, identity: Option<&str>) -> io::Result<TlsConnector
     }
     // The provider would start with P-384, which nodes do not take, and so lose a round trip.
     let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
-    let config =
-        ClientConfig::builder_with_provider(Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() }));
+    let mut provider = CryptoProvider { kx_groups, ..ring::default_provider() };
+    crate::signatures::add_to(&mut provider.signature_verification_algorithms);
+    let config = ClientConfig::builder_with_provider(Arc::new(provider));
     let config = config.with_safe_default_protocol_versions().map_err(io::Error::other)?;
     let config = match (config.with_root_certificates(roots), identity.map(str::as_bytes)) {
         (config, None) => config.with_no_client_auth(),
