@@ -8,6 +8,6 @@
 
 **Fix.** During `switch` it shows `operators.pem`, from the old authority. To have the old authority sign the new one would serve both folders at once, but our verifier takes no intermediates, on purpose.
 
-**Cost.** The operator's folder of `shut` reaches a node only once that has loaded `shut`. The folder before reaches it until then.
+**Cost.** The operator's folder of `shut` reached a node only once that had loaded `shut`, which was [a bug of its own](rotation_shows_healthy_sites_as_down.md).
 
 **Test.** `tests/defects/guards/operators_are_shut_out_a_step_early.py`.

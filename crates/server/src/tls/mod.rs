@@ -7,6 +7,7 @@
 mod authority;
 mod clients;
 mod notary;
+mod operators;
 mod renewal;
 mod verifier;
 
@@ -103,10 +104,11 @@ impl Credentials {
                 own.listening(verifier).with_context(|| format!("{KEY_FILE} does not go with {CERTIFICATE_FILE}"))
             };
             let (former, anyone) = (folder.join(OPERATORS_FILE), WebPkiClientVerifier::no_client_auth());
-            let operators = match clients::is_given(&former) {
-                true => clients::read(&former, &former).and_then(|it| it.listening(anyone)).context(OPERATORS_FILE)?,
-                false => listening(anyone)?,
-            };
+            let mut operators = listening(anyone.clone())?;
+            if clients::is_given(&former) {
+                let former = clients::read(&former, &former).and_then(|it| it.listening(anyone));
+                operators = operators::showing_either(&*former.context(OPERATORS_FILE)?, &operators, &chain[0], &roots);
+            }
             let (operators, peers) = (operators.into(), listening(verifier.clone())?.into());
             let (public, public_expiry) = clients::load(folder, own)?;
             expiries.node = expiries.node.min(public_expiry);
@@ -149,11 +151,11 @@ impl Shown {
 impl Trust {
     /// For a caller that has no certificate of its own.
     pub fn load(authority_file: &Path) -> anyhow::Result<Self> {
-        Ok(Self::new(calling(Arc::new(roots(authority_file)?))?.with_no_client_auth()))
+        operators::calling(roots(authority_file)?).map(Self::new)
     }
 
     pub fn of(authorities_pem: &str) -> anyhow::Result<Self> {
-        Ok(Self::new(calling(Arc::new(roots_in(authorities_pem.as_bytes())?))?.with_no_client_auth()))
+        operators::calling(roots_in(authorities_pem.as_bytes())?).map(Self::new)
     }
 
     /// Fails unless the other end holds `node`'s key.
