@@ -123,6 +123,12 @@ impl Bucket {
         &self.url
     }
 
+    /// For an operator to compare.
+    pub(crate) fn place(&self) -> String {
+        let key = self.key.as_ref().map_or("no key".into(), |key| format!("key {}", key.fingerprint()));
+        format!("{} with {key}", self.url)
+    }
+
     /// The ids of the clusters that have saved here.
     pub fn histories(&self) -> anyhow::Result<Vec<String>> {
         Ok(self.folders_in("")?.iter().filter_map(|it| Some(it.strip_prefix("cluster-")?.to_owned())).collect())

@@ -44,6 +44,8 @@ pub struct BackupStatus {
     pub needs_base: bool,
     /// How often this node has found that its log did not go on from what was saved, since it started.
     pub gaps: u64,
+    /// Where the site saves, and with which key. A restore needs it to be the same for all sites.
+    pub place: Option<String>,
 }
 
 pub struct Saver {
@@ -94,8 +96,8 @@ impl Saver {
     pub fn new(source: Arc<dyn Source>, site: String, settings: BackupSettings) -> anyhow::Result<Self> {
         let bucket = Bucket::create(&settings.to, settings.key_file.as_ref().map(Into::into))?;
         Ok(Self {
+            status: BackupStatus { place: Some(bucket.place()), ..Default::default() },
             job: Arc::new(Job { source, settings, bucket, site }),
-            status: BackupStatus::default(),
             needed_from: LogIndex(0),
             head_due: Instant::now(),
             tenure: None,

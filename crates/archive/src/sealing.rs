@@ -33,6 +33,12 @@ impl Key {
         Ok(Self(key))
     }
 
+    /// Tells keys apart, and says nothing of them.
+    pub fn fingerprint(&self) -> String {
+        let key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &self.0);
+        hex::encode(&ring::hmac::sign(&key, b"tidemark fingerprint").as_ref()[..4])
+    }
+
     fn for_object(&self, salt: &[u8]) -> (LessSafeKey, Nonce) {
         let secret = Salt::new(HKDF_SHA256, salt).extract(&self.0);
         let key = secret.expand(&[b"tidemark archive"], &AES_256_GCM).expect("a key is short enough");

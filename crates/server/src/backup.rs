@@ -19,6 +19,9 @@ use crate::process;
 /// How soon a change of the settings is noticed.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A backup counts as behind once a step is this much overdue.
+const OVERDUE_MAX: Duration = Duration::from_secs(30);
+
 const LAST_STEP_PATIENCE: Duration = Duration::from_secs(3);
 
 static RUNNING: OnceLock<Arc<Backup>> = OnceLock::new();
@@ -30,6 +33,8 @@ pub struct Backup {
     log: Arc<DiskLog>,
     origin: Origin,
     status: Mutex<Option<BackupStatus>>,
+    /// When the first step that has yet to end was due. A step saves only what was committed before it began.
+    due: Mutex<Option<Instant>>,
     /// Asks for a step at once. What is sent is dropped after that.
     hurry: mpsc::Sender<oneshot::Sender<()>>,
 }
@@ -64,24 +69,31 @@ impl Backup {
     ) -> std::io::Result<Arc<Self>> {
         let origin = Origin::note(data_dir, log.state().map_or(LogIndex(0), |it| it.last.index))?;
         let (hurry, hurried) = mpsc::channel();
-        let backup = Arc::new(Self { config, mailbox, views, log, origin, status: Mutex::default(), hurry });
+        let (status, due) = Default::default();
+        let backup = Arc::new(Self { config, mailbox, views, log, origin, status, due, hurry });
         let _ = RUNNING.set(backup.clone());
-        if backup.config.plan.settings.backup.is_some() {
-            backup.mailbox.post(Event::Input(Input::BackupNeeds(Some(LogIndex(0)))));
-        }
+        // Until the plan in force is known, which may have a backup although the node's file has none.
+        backup.mailbox.post(Event::Input(Input::BackupNeeds(Some(LogIndex(0)))));
         let own = backup.clone();
         process::spawn_background("backup", move || own.run(&hurried))?;
         Ok(backup)
     }
 
     pub fn status(&self) -> Option<BackupStatus> {
-        self.status.lock().clone()
+        let overdue = self.due.lock().as_ref()?.elapsed();
+        let mut status = self.status.lock().clone().unwrap_or_default();
+        if overdue > OVERDUE_MAX {
+            status.error.get_or_insert_with(|| {
+                format!("the store does not keep up, and saving is {} s overdue", overdue.as_secs())
+            });
+        }
+        Some(status)
     }
 
     fn run(self: Arc<Self>, hurried: &mpsc::Receiver<oneshot::Sender<()>>) {
         let mut waiting = None;
         let (mut saver, mut stepped_at) = (None::<Saver>, None::<Instant>);
-        let mut needed = self.config.plan.settings.backup.as_ref().map(|_| LogIndex(0));
+        let mut needed = Some(LogIndex(0));
         loop {
             let Some(settings) = self.view().map(|view| view.plan().settings.backup.clone()) else {
                 std::thread::sleep(LOOK_INTERVAL / 10);
@@ -90,8 +102,9 @@ impl Backup {
             saver.take_if(|it| Some(it.settings()) != settings.as_ref());
             let interval = settings.as_ref().map_or(LOOK_INTERVAL, |it| it.every);
             if saver.is_none() || waiting.is_some() || stepped_at.is_none_or(|at| at.elapsed() >= interval) {
-                stepped_at = Some(Instant::now());
+                let began = *stepped_at.insert(Instant::now());
                 let status = settings.map(|settings| {
+                    self.due.lock().get_or_insert(began);
                     let site = self.config.plan.placement.site_name(self.config.node.site).to_owned();
                     match saver.take().map_or_else(|| Saver::new(self.clone(), site, settings), Ok) {
                         Ok(ready) => {
@@ -106,7 +119,9 @@ impl Backup {
                 if std::mem::replace(&mut needed, needs) != needs {
                     self.mailbox.post(Event::Input(Input::BackupNeeds(needs)));
                 }
+                let due = status.as_ref().map(|_| began + interval);
                 self.report(status);
+                *self.due.lock() = due;
             }
             let waited = stepped_at.map_or(interval, |at| at.elapsed());
             drop(waiting);

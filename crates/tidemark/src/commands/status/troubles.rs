@@ -40,6 +40,7 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     // A site that is wholly silent has had its line.
     let nodes = sites.iter().filter(|site| site.statuses().next().is_some()).flat_map(|site| &site.nodes);
     lines.extend(nodes.filter(|node| is_unwell(node)).map(|node| format!("{}.", describe_node(node))));
+    lines.extend(split_backup(sites));
     lines.extend(late_backups(sites));
     lines.extend(expiring_certificates(sites));
     lines.extend(injected(faults));
@@ -107,6 +108,28 @@ fn is_unwell(node: &Node) -> bool {
         let storage = &core.storage;
         let has_bad_disk = disk.full || storage.hung || storage.set_aside || storage.rebuilding;
         !core.voter || !core.serving || has_bad_disk || storage.damage_found > 0
+    })
+}
+
+/// Each site goes by its own cluster file and key file, and a restore takes one place and one key.
+fn split_backup(sites: &[Site]) -> Option<String> {
+    let mut places: BTreeMap<Option<&str>, Vec<&str>> = BTreeMap::new();
+    for site in sites.iter().filter(|site| !site.is_down()) {
+        // One that cannot open its store does not say where that is.
+        let place = site.backup().map(|it| it.place.as_deref());
+        if place != Some(None) {
+            places.entry(place.flatten()).or_default().push(&site.name);
+        }
+    }
+    let parts = Vec::from_iter(places.into_iter().map(|(place, sites)| match place {
+        Some(place) => format!("{} to {place}", names(sites)),
+        None => format!("{} to nowhere", names(sites)),
+    }));
+    (parts.len() > 1).then(|| {
+        let parts = parts.join("; ");
+        format!(
+            "No one BACKUP has every site, since they save differently: {parts}. Give all the same [backup] and key."
+        )
     })
 }
 
