@@ -6,7 +6,7 @@
 
 **Cause.** Such a `seq` was always taken for that of a node which is further on.
 
-**Fix.** The read then counts only at a position half a second after its start, by which it has all that any node had shown. If the `seq` is still past the end, it gets `55T04`.
+**Fix.** The read then [waits for that feed](true_seq_is_called_another_history.md) to reach a position half a second after its start, by which it has all that any node had shown. If the `seq` is still past the end, it gets `55T04`.
 To refuse at once would send a consumer back to its start whenever it changed nodes. A leader's run cannot wait so, and refuses only where its site alone writes the rows.
 
 A cursor past the end has a position, so it is refused as soon as the read has reached that. It used to be taken until the feed's next change.

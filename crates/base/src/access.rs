@@ -218,10 +218,10 @@ pub trait Access {
         false
     }
 
-    /// Has the run count only if it sees every change to `fragment` that any node had shown when the transaction began. That
-    /// may make it wait. Says false if it cannot be had.
-    fn require_newest(&mut self, _fragment: Fragment) -> bool {
-        false
+    /// Whether no node can have shown a place that is beyond what the run sees of `fragment`'s feed: the change with this `number`,
+    /// or with none, a place under a later schema. The run may have to wait for that, but keeps its position.
+    fn is_beyond_feed(&mut self, _fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
+        Ok(number.is_none())
     }
 
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.

@@ -266,8 +266,8 @@ impl Gateway {
         self.held.push_back(open);
     }
 
-    pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>) {
-        self.answers.note_spread(position, absent);
+    pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>, is_at_each_site: bool) {
+        self.answers.note_spread(position, absent, is_at_each_site);
     }
 
     pub fn note_spread_through(&mut self, tick: Tick) {

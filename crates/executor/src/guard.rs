@@ -40,6 +40,7 @@ pub struct Guard<'a> {
     has_denied_schema: bool,
     /// Whether it has let through a write to anything but the schema.
     pub has_written_rows: bool,
+    pub has_written_any: bool,
     /// How many times it has let a table's row be written.
     pub rows_written: u64,
     notes: Option<Notes>,
@@ -78,6 +79,7 @@ impl<'a> Guard<'a> {
             rights: Rights::READER,
             has_denied_schema: false,
             has_written_rows: false,
+            has_written_any: false,
             rows_written: 0,
             notes: None,
             stopwatch: None,
@@ -123,6 +125,7 @@ impl<'a> Guard<'a> {
             return Err(Stop::ReadOnly);
         }
         self.has_written_rows |= !is_schema;
+        self.has_written_any = true;
         Ok(self.inner)
     }
 }
@@ -299,8 +302,8 @@ impl Access for Guard<'_> {
         self.inner.has_reached(position)
     }
 
-    fn require_newest(&mut self, fragment: Fragment) -> bool {
-        self.inner.require_newest(fragment)
+    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
+        in_storage(|| self.inner.is_beyond_feed(fragment, number))
     }
 
     fn spill(&self) -> Option<Box<dyn Spill>> {

@@ -280,6 +280,9 @@ pub struct Answer {
     /// Whether its statement can write or draw from a sequence, whatever it did.
     #[cbor(skip)]
     pub can_write: bool,
+    /// Whether its statement can write, and has neither written nor locked anything.
+    #[cbor(skip)]
+    pub is_fruitless: bool,
     #[cbor(skip)]
     pub counters_seen: Option<Box<CountersSeen>>,
     /// Only kept on a snapshot.

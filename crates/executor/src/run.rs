@@ -92,7 +92,9 @@ impl Run<'_> {
                 (Ok(answer), None) => {
                     let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
                     let guesses = guesses.filter(|_| self.is_on_snapshot || !program.commit);
-                    answers.push(Answer { rows_written, notes: guard.into_notes(), guesses, ..answer });
+                    let (has_written, notes) = (guard.has_written_any, guard.into_notes());
+                    let is_fruitless = answer.is_fruitless && !has_written && notes.for_update.is_empty();
+                    answers.push(Answer { rows_written, notes, guesses, is_fruitless, ..answer });
                     continue;
                 }
             };
@@ -213,6 +215,7 @@ impl Run<'_> {
             guesses: None,
             locks_rows,
             can_write,
+            is_fruitless: can_write && description.can_write,
             counters_seen,
             notes: Notes::default(),
             won,

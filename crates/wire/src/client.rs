@@ -201,6 +201,9 @@ pub struct Finished {
     pub absent: Vec<SiteId>,
     #[n(5)]
     pub turn: Option<Box<RowTurn>>,
+    /// Set by the gateway if only single nodes or copies of the `absent` sites lack it.
+    #[cbor(skip)]
+    pub is_at_each_site: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -179,6 +179,9 @@ pub enum Event {
     /// No other site's writers can miss what has been committed up to this tick. It ends the waits that an earlier leader began.
     #[n(70)]
     SpreadThrough(#[n(0)] Tick),
+    /// As [`Self::Spread`], but these sites have confirmed it too, and only have a node or a copy that lacks it. From format 11.
+    #[n(79)]
+    SpreadButForNodes(#[n(0)] Position, #[n(1)] Vec<SiteId>),
     #[cfg(feature = "next-format")]
     #[n(199)]
     Rehearse,

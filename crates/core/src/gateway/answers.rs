@@ -95,11 +95,11 @@ impl Answers {
         }
     }
 
-    pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>) {
+    pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>, is_at_each_site: bool) {
         for held in self.new.iter_mut().chain(&mut self.waiting).filter(|held| held.position == position) {
             held.is_spreading = false;
             if let (Outcome::Finished(finished), Some(absent)) = (&mut held.outcome, absent) {
-                finished.absent = absent.to_vec();
+                (finished.absent, finished.is_at_each_site) = (absent.to_vec(), is_at_each_site);
             }
         }
     }

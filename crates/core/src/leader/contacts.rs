@@ -411,6 +411,11 @@ impl Contacts {
         self.sites.get(&site).is_some_and(|contact| contact.visible_through >= tick)
     }
 
+    /// The last tick of which [`Self::can_see`] holds.
+    pub fn visible_through(&self, site: SiteId) -> Tick {
+        self.sites.get(&site).map_or(Tick(0), |contact| contact.visible_through)
+    }
+
     /// Whether `site` has a node or a copy that [`Self::can_see`] leaves out, and that has yet to reach `tick`.
     pub fn has_straggler(&self, site: SiteId, tick: Tick) -> bool {
         self.sites.get(&site).and_then(|contact| contact.straggler).is_some_and(|straggler| straggler < tick)

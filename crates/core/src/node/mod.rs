@@ -465,7 +465,8 @@ impl Node {
                 self.gateway.note_answer_part(origin.sequence, *offset, part);
             }
             Event::SpreadThrough(tick) => self.gateway.note_spread_through(*tick),
-            Event::Spread(position, absent) => self.gateway.note_spread(*position, absent.as_deref()),
+            Event::Spread(position, absent) => self.gateway.note_spread(*position, absent.as_deref(), false),
+            Event::SpreadButForNodes(position, sites) => self.gateway.note_spread(*position, Some(sites), true),
             Event::Schema(SchemaEvent::Adopt(decided)) => self.gateway.note_adopted(now, &decided.change),
             &Event::Admit { member, incarnation } => {
                 if let Some(leader) = &mut self.leader {

@@ -42,10 +42,8 @@ impl View {
                 return Attempt::Wait(refusal, self.awaited(request, limit));
             }
             let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
-            (run.request, run.limit_pins) = (Some(request), limit_pins);
+            (run.request, run.asked_at, run.limit_pins) = (Some(request), Some(request.began), limit_pins);
             let result = statements(&mut run);
-            // A statement may have asked for more.
-            let request = run.request.unwrap_or(request);
             limit_pins = run.limit_pins.take();
             let has_moved = run.at < at;
             (at, limit) = (run.at, run.limit.or(limit));
@@ -55,6 +53,7 @@ impl View {
                     return Attempt::Refused(Refusal::Stopped(stop));
                 }
                 (_, Err(refusal)) => return Attempt::Wait(refusal, self.awaited(request, limit)),
+                _ if let Some(refusal) = run.awaits_feed.take() => return Attempt::Wait(*refusal, None),
                 (Ok(value), Ok(())) => return Attempt::Answered(self.answer(request, at, limit, value)),
             }
         }

@@ -25,6 +25,8 @@ pub struct Snapshot {
     copies_read: CopiesRead,
     may_miss_commit: bool,
     hold_until: Moment,
+    /// When its latest statement came.
+    asked_at: Moment,
     /// The only position at which it may read, if the client has named one.
     exactly: Option<Position>,
 }
@@ -81,6 +83,7 @@ impl Snapshot {
             copies_read: CopiesRead::default(),
             may_miss_commit: false,
             hold_until: Moment::MAX,
+            asked_at: request.began,
             exactly: None,
         }
     }
@@ -98,6 +101,10 @@ impl Snapshot {
     /// complete through the snapshot's position. It does so until the copy counts as stalled, or until `moment`.
     pub fn hold_until(&mut self, moment: Moment) {
         self.hold_until = moment;
+    }
+
+    pub fn note_statement(&mut self, asked_at: Moment) {
+        self.asked_at = asked_at;
     }
 
     /// Replaces the client's demands, the moment that they count from, and the memory pool that it draws on.
@@ -128,8 +135,8 @@ impl Snapshot {
         if let Some(at) = self.exactly {
             return self.run_exactly_at(at, view, now, budget, statement);
         }
-        let before =
-            std::mem::replace(self, Self { hold_until: self.hold_until, ..Self::new(self.request, self.can_write) });
+        let Self { hold_until, asked_at, .. } = *self;
+        let before = std::mem::replace(self, Self { hold_until, asked_at, ..Self::new(self.request, self.can_write) });
         let at = before.anchor.position.unwrap_or(view.position());
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let Some(pin) = view.readers.pin(at) else {
@@ -148,14 +155,13 @@ impl Snapshot {
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
-        (run.usage, run.request) = (before.usage, Some(self.request));
+        (run.usage, run.request, run.asked_at) = (before.usage, Some(self.request), Some(asked_at));
         run.copies_read = self.can_write.then_some(before.copies_read);
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
         let pin = run.pin.or_else(|| view.readers.pin(run.at));
-        // A statement may have asked for more.
-        let request = run.request.unwrap_or(self.request);
+        let request = self.request;
         let accepted = view.accept(now, request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
         let would_change = run.at < before.anchor.newest_answered || accepted.is_err();
@@ -180,6 +186,10 @@ impl Snapshot {
                 Step::Replay
             }
             (Err(stop), Ok(())) => Step::Refused(Refusal::Stopped(stop)),
+            _ if let Some(refusal) = run.awaits_feed.take() => {
+                self.anchor = before.anchor;
+                Step::Wait(*refusal, None)
+            }
             (Ok(value), Ok(())) => {
                 let newest_answered = run.newest_seen.max(before.anchor.newest_answered.min(run.at));
                 self.anchor = Anchor {

@@ -260,8 +260,8 @@ impl Access for Run<'_> {
         position <= self.at
     }
 
-    fn require_newest(&mut self, fragment: Fragment) -> bool {
-        self.require_newest_changes(fragment)
+    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
+        self.look_beyond_feed(fragment, number)
     }
 
     fn spill(&self) -> Option<Box<dyn Spill>> {

@@ -10,7 +10,7 @@ use tidemark_base::{Access, Changes, Fragment, Keys, Position, Stop};
 use super::{Discipline, GET_UNITS, Memo, OpenFeed, Run, units_to_read};
 use crate::rules::Read;
 use crate::site::{Charge, FeedRequest, find_feed_end, read_feed};
-use crate::{DiskError, Store};
+use crate::{DiskError, Refusal, Store};
 
 /// Far more than the nodes' ideas of the network's time differ by.
 const TIME_SLACK: Duration = Duration::from_millis(500);
@@ -44,14 +44,37 @@ impl Run<'_> {
         Ok(self.feed.insert(feed).end)
     }
 
-    pub(super) fn require_newest_changes(&mut self, fragment: Fragment) -> bool {
-        let Some(request) = &mut self.request else {
+    /// Goes by a second run at the newest position, so that neither this one's age nor the other copies that it reads matter.
+    pub(super) fn look_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
+        let Some(asked_at) = self.asked_at else {
             let is_only_author = self.rows.placement.authors(fragment.owner) == [self.view.site()];
-            return self.discipline != Discipline::Snapshot && is_only_author;
+            return Ok(number.is_none() || self.discipline != Discipline::Snapshot && is_only_author);
         };
-        let newest_shown = Position::end_of(self.view.time.at(request.began) + TIME_SLACK);
-        request.freshness.after = request.freshness.after.max(Some(newest_shown));
-        true
+        let (view, changes) = (self.view, &self.frontier.changes);
+        let mut newest = Run::on_snapshot(view, self.now, view.position(), self.workload, self.budget);
+        let end = loop {
+            let before = newest.at;
+            match newest.find_last_change(fragment) {
+                Err(Stop::Incomplete) if Position::MIN < newest.at && newest.at < before => {}
+                Err(Stop::Incomplete) => break None,
+                end => break end?,
+            }
+        };
+        let has_number = number.zip(end).is_some_and(|(number, (last, _))| number <= last);
+        if has_number || newest.at > self.at && changes.in_force_at(newest.at) != changes.in_force_at(self.at) {
+            return Ok(false);
+        }
+        let newest_shown = Position::end_of(view.time.at(asked_at) + TIME_SLACK);
+        if newest.at >= newest_shown && !changes.lacks(newest_shown) {
+            return Ok(true);
+        }
+        // A cursor is refused by the feed's next change at the latest. A number would then be taken for a true one.
+        if number.is_some() || !view.has_stalled(self.now, newest.at) {
+            let time = view.time.at(self.now);
+            let behind = Refusal::Behind { owner: None, site: view.site(), lag: time.since(newest.at.tick) };
+            self.awaits_feed = Some(Box::new(newest.limit.map_or(behind, |limit| limit.refusal(time))));
+        }
+        Ok(false)
     }
 
     fn open_feed(&mut self, fragment: Fragment) -> Result<Box<OpenFeed>, Stop> {

@@ -129,6 +129,10 @@ pub(crate) struct Run<'a> {
     pub limit_pins: Option<Vec<Pin>>,
     /// With this, a long snapshot gives up as soon as it has moved back too far for its answer to be accepted.
     pub request: Option<ReadRequest>,
+    /// When the statement came, if its snapshot is one that can wait.
+    pub asked_at: Option<Moment>,
+    /// Set if it must run again once the node has more of a feed. It is what to answer if that does not come.
+    pub awaits_feed: Option<Box<crate::Refusal>>,
     pub spent: u64,
     /// Whether it must follow every site's transactions under older schemas.
     needs_all_sites: bool,
@@ -211,6 +215,8 @@ impl<'a> Run<'a> {
             pin: None,
             limit_pins: None,
             request: None,
+            asked_at: None,
+            awaits_feed: None,
             spent: 0,
             needs_all_sites: false,
             fences_catalog_writes: true,

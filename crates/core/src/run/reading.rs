@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Span, Stop, Summary, Tick,
+    Access, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Span, Stop, Summary,
 };
 
 use super::memo::Scan;
@@ -211,13 +211,13 @@ impl Run<'_> {
         (page.covered == span).then_some(last.unwrap_or(Position::MIN))
     }
 
-    /// The values that `key` has had since the tick `from`, newest first, down to the one that it had then. `None` is for a time
+    /// The values that `key` has had, newest first, down to the first whose position is not `is_news`. `None` is for a time
     /// at which it had no row, or one that cannot be read.
-    pub(crate) fn values_since(&self, key: &[u8], from: Tick) -> Vec<Option<Bytes>> {
+    pub(crate) fn values_since(&self, key: &[u8], is_news: impl Fn(Position) -> bool) -> Vec<Option<Bytes>> {
         let (mut values, mut at) = (Vec::new(), self.at);
         loop {
             let version = self.rows.get(key, at).ok().flatten();
-            let earlier = version.as_ref().map(|it| it.position).filter(|it| it.tick > from);
+            let earlier = version.as_ref().map(|it| it.position).filter(|&it| is_news(it));
             values.push(version.and_then(|it| it.value));
             let Some(position) = earlier else { return values };
             // No other site reads between two of a site's writes in one tick.

@@ -53,6 +53,8 @@ pub struct Receipt {
     pub went_back_for: Option<SiteId>,
     /// If it changed the schema, the sites that have not confirmed that.
     pub absent: Vec<SiteId>,
+    /// See [`Finished::is_at_each_site`].
+    pub is_at_each_site: bool,
 }
 
 /// Why a transaction failed. Putting that into words may take a look at the catalog, for the name of a table or row.
@@ -85,11 +87,12 @@ impl Conclusion {
 
     /// The sites that have not confirmed a commit which it reports, its own or an earlier attempt's.
     pub fn absent(&self) -> &[SiteId] {
-        match self {
-            Self::Open(_, results) | Self::Committed(results) | Self::RolledBack(results) => &results.receipt.absent,
-            Self::Failed(Some(results), _) | Self::CallFailed(_, results, _) => &results.receipt.absent,
-            Self::Failed(None, _) | Self::InDoubt => &[],
-        }
+        let receipt = match self {
+            Self::Open(_, results) | Self::Committed(results) | Self::RolledBack(results) => &results.receipt,
+            Self::Failed(Some(results), _) | Self::CallFailed(_, results, _) => &results.receipt,
+            Self::Failed(None, _) | Self::InDoubt => return &[],
+        };
+        if receipt.is_at_each_site { &[] } else { &receipt.absent }
     }
 
     /// How many of the unanswered calls have run, as far as their client is told. One that failed on its own counts, as it may
@@ -119,6 +122,7 @@ impl Receipt {
             waited_for: Vec::new(),
             went_back_for: answer.went_back_for,
             absent: Vec::new(),
+            is_at_each_site: false,
         }
     }
 
@@ -129,8 +133,8 @@ impl Receipt {
         [format!("Waited For: {sites}"), format!("Lag: {} ms", self.lag.as_millis())].map(|line| vec![line.into()])
     }
 
-    pub fn of_leader(Finished { position, lag, waited_for, absent, .. }: Finished) -> Self {
-        Self { position, lag, waited_for, went_back_for: None, absent }
+    pub fn of_leader(Finished { position, lag, waited_for, absent, is_at_each_site, .. }: Finished) -> Self {
+        Self { position, lag, waited_for, went_back_for: None, absent, is_at_each_site }
     }
 
     pub(super) fn warning(&self, has_lag_limit: bool, location: &Location) -> Option<SqlError> {

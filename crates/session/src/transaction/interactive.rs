@@ -178,6 +178,7 @@ impl Interactive {
         // A statement waits for a copy that is a little behind, but not for all its time: moving the snapshot back
         // may still give the same answers.
         let limit = attempt.time_limit;
+        self.snapshot.note_statement(limit.began);
         self.snapshot.hold_until(limit.began + limit.timeout.unwrap_or(attempt.shared.limits.wait_max) * 3 / 4);
         loop {
             let hint = calls.older_prefix.filter(|_| self.must_replay && !is_fixed);

@@ -191,8 +191,11 @@ impl Transaction {
     fn is_fruitless_write(&self, Report { answers, end, .. }: &Report, attempt: &Attempt) -> bool {
         let mut writes = answers.iter().filter(|answer| answer.can_write);
         match end {
-            End::Done => writes
-                .any(|it| !self.has_written() || matches!(it.tag, Tag::Insert(0) | Tag::Update(0) | Tag::Delete(0))),
+            End::Done => writes.any(|it| {
+                it.is_fruitless
+                    || !self.has_written()
+                    || matches!(it.tag, Tag::Insert(0) | Tag::Update(0) | Tag::Delete(0))
+            }),
             End::Failed(error) if !errors::is_accidental(error) => {
                 let failed = self.unanswered().get(answers.len()).filter(|call| !call.read_only);
                 let can_write = |call: &Call| {

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Fragment, Keys, LayoutId, Moment, Position, SiteId, TableId, Tick};
+use tidemark_base::{Access, Format, Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
@@ -70,13 +70,32 @@ struct Commit {
     /// Those that hold its rows under `await_holders`, which every node must show. The schema concerns only the sites' leaders.
     /// It has this site only for a group's rows, which a node may have and yet be unable to read.
     of_rows: Sites,
-    /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for. It has this site
-    /// if the standby was asked for, and there is none.
+    /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for.
     straggling: Sites,
+    /// The standby was asked for, and there is none. The answer then names this site.
+    lacks_standby: bool,
     awaits_standby: bool,
     /// Set if it is a change of the schema, which does not travel in the stream.
     change: Option<ChangeNumber>,
     began: Moment,
+}
+
+impl Commit {
+    fn absent(&self, own: SiteId) -> Vec<SiteId> {
+        let absent = self.holders.iter().chain(&self.straggling).copied().chain(self.lacks_standby.then_some(own));
+        BTreeSet::from_iter(absent).into_iter().collect()
+    }
+
+    /// A node that is behind does not put a write at risk, so it is no reason to fail one that has asked for the standby.
+    fn last_word(&self, own: SiteId, format: Format) -> Event {
+        let is_safe = self.awaits_standby && self.holders.is_empty() && !self.lacks_standby;
+        match self.absent(own) {
+            absent if !is_safe || absent.is_empty() => Event::Spread(self.position, Some(absent)),
+            absent if format >= Format::ELEVEN => Event::SpreadButForNodes(self.position, absent),
+            // An older node could only make an error of the warning.
+            _ => Event::Spread(self.position, Some(Vec::new())),
+        }
+    }
 }
 
 impl Spreading {
@@ -106,7 +125,7 @@ impl Spreading {
         // A standby that is removed will never confirm it.
         for commit in self.commits.iter_mut().filter(|it| it.awaits_standby) {
             let has_lost_holder = commit.holders.iter().any(|&it| !self.context.placement().has_site(it));
-            commit.straggling.extend(has_lost_holder.then_some(self.context.site));
+            commit.lacks_standby |= has_lost_holder;
         }
         for sites in self.commits.iter_mut().flat_map(|commit| [&mut commit.holders, &mut commit.users]) {
             sites.retain(|holder| self.context.placement().has_site(*holder));
@@ -121,8 +140,21 @@ impl Spreading {
             .earlier
             .as_ref()
             .map(|&(tick, _)| (tick.min(position.tick) - self.context.tuning.timeouts.holders_wait(), tick));
-        let watched = |env: &mut Environment, fragment| {
-            let rows = || changed_rows(env.now, env.view, env.pending, (ran, position), fragment, unspread);
+        let context = self.context.clone();
+        let watched = |env: &mut Environment, fragment: Fragment| {
+            let (placement, site) = (context.placement(), context.site);
+            let unseen_after = (placement.authors(fragment.owner).len() > 1).then(|| {
+                let seen = context.users_of_rows(fragment).map(|user| env.contacts.visible_through(user)).min();
+                // A member's ticks may trail the time by one wait, and its answer waits for less than another.
+                seen.unwrap_or(position.tick).max(position.tick - 2 * context.tuning.timeouts.wait_max)
+            });
+            // Once this leader has written a row, it knows of all before that.
+            let is_unknown = |at: Position| match placement.is_committer(site, at) {
+                true => unspread.is_some_and(|(from, through)| from < at.tick && at.tick <= through),
+                false => unseen_after.is_some_and(|seen| at.tick > seen),
+            };
+            let unknown = (unspread.is_some() || unseen_after.is_some()).then_some(is_unknown);
+            let rows = || changed_rows(env.now, env.view, env.pending, (ran, position), fragment, unknown);
             env.contacts.note_write(env.now, position.tick, fragment, rows)
         };
         self.begin(
@@ -195,39 +227,37 @@ impl Spreading {
         }
         let own_sight = LazyCell::new(|| env.view.sight_of_site(now, env.members_sight));
         let followers_sight = LazyCell::new(|| env.view.sight_of_own_rows(now, env.members_sight));
-        self.commits.retain_mut(
-            |Commit { position, tick, users, users_until, holders, of_rows, straggling, change, began, .. }| {
-                let may_miss = now < *users_until;
-                users.retain(|&mut user| {
-                    may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
-                });
-                holders.retain(|&mut holder| {
-                    if holder == self.context.site {
-                        let own_sight = if of_rows.contains(&holder) { *own_sight } else { *followers_sight };
-                        let has_it = own_sight.through >= *tick;
-                        straggling.extend(own_sight.straggler.filter(|it| has_it && *it < *tick).map(|_| holder));
-                        return !has_it;
-                    }
-                    contacts.need(now, holder);
-                    let holds_rows = of_rows.contains(&holder);
-                    let has_it = change.is_none_or(|number| contacts.has_in_force(holder, number))
-                        && (change.is_some() && !holds_rows || contacts.can_see(holder, *tick));
-                    if has_it && holds_rows && contacts.has_straggler(holder, *tick) {
-                        straggling.push(holder);
-                    }
-                    !has_it
-                });
-                let is_given_up = |&holder: &SiteId| {
-                    contacts.is_silent(now, holder) && (change.is_none() || contacts.pass_over(now, holder, *tick))
-                };
-                let is_over = users.is_empty() && holders.iter().all(is_given_up) || now >= *began + timeouts.wait_max;
-                if is_over {
-                    let absent = holders.iter().chain(straggling.iter()).copied().collect();
-                    pending.record(Event::Spread(*position, Some(absent)));
+        self.commits.retain_mut(|commit| {
+            let Commit { tick, users, users_until, holders, of_rows, straggling, change, began, .. } = commit;
+            let may_miss = now < *users_until;
+            users.retain(|&mut user| {
+                may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
+            });
+            holders.retain(|&mut holder| {
+                if holder == self.context.site {
+                    let own_sight = if of_rows.contains(&holder) { *own_sight } else { *followers_sight };
+                    let has_it = own_sight.through >= *tick;
+                    straggling.extend(own_sight.straggler.filter(|it| has_it && *it < *tick).map(|_| holder));
+                    return !has_it;
                 }
-                !is_over
-            },
-        );
+                contacts.need(now, holder);
+                let holds_rows = of_rows.contains(&holder);
+                let has_it = change.is_none_or(|number| contacts.has_in_force(holder, number))
+                    && (change.is_some() && !holds_rows || contacts.can_see(holder, *tick));
+                if has_it && holds_rows && contacts.has_straggler(holder, *tick) {
+                    straggling.push(holder);
+                }
+                !has_it
+            });
+            let is_given_up = |&holder: &SiteId| {
+                contacts.is_silent(now, holder) && (change.is_none() || contacts.pass_over(now, holder, *tick))
+            };
+            let is_over = users.is_empty() && holders.iter().all(is_given_up) || now >= *began + timeouts.wait_max;
+            if is_over {
+                pending.record(commit.last_word(self.context.site, pending.frontier.changes.course.format));
+            }
+            !is_over
+        });
     }
 
     /// `watched` gives the tick that the holders of a fragment must see even if its table is late.
@@ -258,7 +288,7 @@ impl Spreading {
                     #[cfg(debug_assertions)]
                     Some(_) if crate::Mistake::AnswerBeforeStandby.is_planted() => {}
                     Some(standby) => commit.holders.push(standby),
-                    None => commit.straggling.push(context.site),
+                    None => commit.lacks_standby = true,
                 }
             }
             let watched = context.users_of_rows(fragment).next().and_then(|_| watched(env, fragment));
@@ -275,19 +305,17 @@ impl Spreading {
         if crate::Mistake::AnswerBeforeHolders.is_planted() {
             commit.users.clear();
         }
-        if [&commit.users, &commit.holders, &commit.straggling].iter().all(|it| it.is_empty())
-            && commit.change.is_none()
-        {
+        if commit.users.is_empty() && commit.holders.is_empty() && !commit.lacks_standby && commit.change.is_none() {
             return None;
         }
-        for sites in [&mut commit.users, &mut commit.holders, &mut commit.of_rows, &mut commit.straggling] {
+        for sites in [&mut commit.users, &mut commit.holders, &mut commit.of_rows] {
             sites.sort_unstable();
             sites.dedup();
         }
         if !commit.users.is_empty() || commit.change.is_some() {
             commit.users_until = env.contacts.note_awaited(env.now, commit.tick, haste);
         }
-        let absent = [&commit.holders[..], &commit.straggling].concat();
+        let absent = commit.absent(context.site);
         self.commits.push(Commit { position, awaits_standby, began: env.now, ..commit });
         self.look_at = env.now;
         Some(absent)
@@ -298,15 +326,15 @@ fn any_rows(fragment: Fragment) -> Vec<RowChange> {
     vec![RowChange { key: Bytes::copy_from_slice(&fragment.prefix()), values: None }]
 }
 
-/// What a run that is about to commit `at` a position does to `fragment`. What earlier leaders did to the same rows between
-/// the ticks `unspread` counts too, since this one does not know which of their answers are waiting.
+/// What a run that is about to commit `at` a position does to `fragment`. What earlier leaders or a group's other members did to
+/// the same rows at `unknown` positions counts too, since this leader does not know which of their answers are waiting.
 fn changed_rows(
     now: Moment,
     view: &View,
     pending: &Pending,
     (ran, at): (&Ran, Position),
     fragment: Fragment,
-    unspread: Option<(Tick, Tick)>,
+    unknown: Option<impl Fn(Position) -> bool>,
 ) -> Vec<RowChange> {
     if ran.writes.len() > COMPARED_ROWS_MAX || !ran.ranges().is_empty() {
         return any_rows(fragment);
@@ -318,16 +346,12 @@ fn changed_rows(
         values: value.filter(|_| existed).and_then(|after| Some((before(key)?, after.clone()))),
     });
     let mut rows = Vec::from_iter(rows);
-    if let Some((from, through)) = unspread {
+    if let Some(is_unknown) = unknown {
         let run = rows_at(now, view, pending, at);
         for (key, ..) in ran.writes.within(fragment) {
-            // Once this leader has written the row, it knows.
-            if run.last_write(Keys::One(key)).is_none_or(|last| last.tick <= through) {
-                let values = run.values_since(key, from);
-                let change =
-                    |it: &[Option<Bytes>]| RowChange { key: key.clone(), values: it[1].clone().zip(it[0].clone()) };
-                rows.extend(values.windows(2).map(change));
-            }
+            let change =
+                |it: &[Option<Bytes>]| RowChange { key: key.clone(), values: it[1].clone().zip(it[0].clone()) };
+            rows.extend(run.values_since(key, &is_unknown).windows(2).map(change));
         }
     }
     rows

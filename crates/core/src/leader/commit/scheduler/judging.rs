@@ -180,6 +180,7 @@ impl Scheduler {
             lag: it.began.since(position.tick),
             waited_for,
             absent: absent.unwrap_or_default(),
+            is_at_each_site: false,
             turn,
         };
         if joined.is_some_and(|locker| self.row_queues.is_awaited(locker)) {
