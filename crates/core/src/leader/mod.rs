@@ -9,6 +9,7 @@
 
 mod changing;
 mod choosing;
+#[allow(clippy::result_large_err, reason = "to box the outcome in a `Decision` would cost each commit an allocation")]
 mod commit;
 mod contacts;
 mod control;
