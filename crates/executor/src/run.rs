@@ -90,11 +90,8 @@ impl Run<'_> {
                 }
                 (Err(error), None) => End::Failed(error),
                 (Ok(answer), None) => {
-                    let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
                     let guesses = guesses.filter(|_| self.is_on_snapshot || !program.commit);
-                    let (has_written, notes) = (guard.has_written_any, guard.into_notes());
-                    let is_fruitless = answer.is_fruitless && !has_written && notes.for_update.is_empty();
-                    answers.push(Answer { rows_written, notes, guesses, is_fruitless, ..answer });
+                    answers.push(with_findings(Answer { guesses, ..answer }, guard));
                     continue;
                 }
             };
@@ -352,4 +349,12 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
         is_in_block: call.is_in_block == Some(true),
         tables_in_use: call.tables_in_use.clone().unwrap_or_default(),
     }
+}
+
+/// Adds what `guard` has seen the call do.
+fn with_findings(answer: Answer, guard: Guard) -> Answer {
+    let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
+    let (has_written, notes) = (guard.has_written_any, guard.into_notes());
+    let is_fruitless = answer.is_fruitless && !has_written && notes.for_update.is_empty();
+    Answer { rows_written, notes, is_fruitless, ..answer }
 }
