@@ -10,6 +10,6 @@
 no rows if it is stalled. The cursor's position alone would not do: it is that of the last change, which may be from before the ALTER.
 
 **Cost.** Until a change follows it, an old cursor's `55T04` takes half a second. A run at the leader, or at a named position, cannot wait, and still refuses at once.
-The cursor of an empty table that has replaced another is still refused where the old table stands.
+The cursor of an empty table that has replaced another is [still refused](new_tables_cursor_is_refused_at_node_behind.md) where the old table stands.
 
 **Test.** `tests/defects/core/new_cursor_is_refused_at_node_behind.py`.
