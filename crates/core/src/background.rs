@@ -45,6 +45,8 @@ pub(crate) struct LongJob {
     pub sender: Option<Sender>,
     /// Whether it is on its role's spare place.
     pub is_spare: bool,
+    /// If not, it is turned away as soon as it needs enough memory to count.
+    pub may_reserve: bool,
     pub view: Arc<View>,
     pub frontier: Frontier,
     /// With the overlay, it has the site to itself and runs at the next position of `lane`. Without, it runs optimistically.
@@ -144,7 +146,8 @@ impl LongJob {
             None => (Discipline::Optimistic, Position::MAX),
         };
         let budget = Budget { units, interrupted: &interrupted, sender: self.sender };
-        let run = Run::new(&self.view, &self.frontier, self.overlay.as_ref(), discipline, began, budget);
+        let mut run = Run::new(&self.view, &self.frontier, self.overlay.as_ref(), discipline, began, budget);
+        run.may_reserve = self.may_reserve;
         let mut ran = run.execute(&self.program)?;
         let (context, reads) = (&self.view.context, ReadIndex::new(&ran.reads));
         ran.reads.condense(context);

@@ -45,10 +45,14 @@ pub(crate) struct Gateway {
     undecided: Option<Undecided>,
     /// The position of the last change that was decided.
     decided: Position,
+    /// When the queue of changes last moved, other than by one that this site gave up.
+    changes_moved_at: Moment,
     answers: Answers,
     /// Nothing is sent before this, after a leader has returned requests.
     resume_at: Moment,
     sweep_at: Moment,
+    /// When it may next ask the leader which requests it has queued.
+    ask_at: Moment,
     /// The entry that the site must commit next, and since when this node has waited for that.
     awaited_entry: Option<(LogIndex, Moment)>,
 }
@@ -100,9 +104,11 @@ impl Gateway {
             probes: BTreeMap::new(),
             undecided: None,
             decided: Position::MIN,
+            changes_moved_at: Moment(0),
             answers: Answers::new(&context.tuning),
             resume_at: Moment(0),
             sweep_at: Moment(0),
+            ask_at: Moment(0),
             awaited_entry: None,
             context,
         }
@@ -233,13 +239,21 @@ impl Gateway {
     }
 
     /// The site has adopted `change`. A prepared transaction at any other position has lost its number to that one, and has
-    /// had no effect. So it is sent again, with time for another turn.
+    /// had no effect. So it is sent again, with time for another turn unless the site gave it up.
     pub fn note_adopted(&mut self, now: Moment, change: &SchemaChange) {
         // The site gives a change up if a holder of its rows is behind. The second try names that holder if it is away.
         // Only a client that has set its own timeout gets more.
         let is_given_up = change.is_void() && change.origin == self.context.site;
-        let is_last_try = |it: &mut Undecided| {
-            is_given_up && std::mem::replace(&mut it.open.was_given_up, true) && it.open.request.timeout.is_none()
+        if !is_given_up {
+            self.changes_moved_at = now;
+        }
+        if let Some(Undecided { open, .. }) = self.undecided.as_mut().filter(|it| it.open.request.timeout.is_none()) {
+            open.deadline = open.deadline.max(self.changes_moved_at + self.context.tuning.timeouts.wait_max);
+        }
+        let is_last_try = |Undecided { open, .. }: &mut Undecided| {
+            is_given_up
+                && (std::mem::replace(&mut open.was_given_up, true) || now >= open.deadline)
+                && open.request.timeout.is_none()
         };
         if let Some(Undecided { open, .. }) = self.undecided.take_if(is_last_try) {
             self.answers.push(now, open.deadline, open.ticket, Outcome::Refused(Refusal::TimedOut), None);
@@ -258,9 +272,6 @@ impl Gateway {
                 self.answers.spread_last_only_until_due();
             }
             return;
-        }
-        if open.request.timeout.is_none() {
-            open.deadline = open.deadline.max(now + self.context.tuning.timeouts.wait_max);
         }
         (open.last_term, open.leaders) = (None, 0);
         self.held.push_back(open);
@@ -317,7 +328,18 @@ impl Gateway {
             }
             self.probes.remove(&ticket);
         }
-        reach.leader.map_or_else(Vec::new, |term| self.pack(term, requests))
+        let Some(term) = reach.leader else { return Vec::new() };
+        let mut messages = self.pack(term, requests);
+        messages.extend(self.ask_about_queue(now, term));
+        messages
+    }
+
+    /// The reply to a repeat says which requests are queued. A large one is seldom repeated, so a message with none asks the same.
+    fn ask_about_queue(&mut self, now: Moment, term: Term) -> Option<GatewayMessage> {
+        let &oldest_open = self.sent.keys().next().filter(|_| now >= self.ask_at)?;
+        self.ask_at = now + self.context.tuning.timeouts.silence;
+        let has_large = self.sent.values().any(|sent| sent.term == term && sent.open.is_large());
+        has_large.then(|| GatewayMessage::Run { term, oldest_open, requests: Vec::new(), rows: None })
     }
 
     /// Starts a probe, if the request needs one before it may go to the leader of `term`.
@@ -395,10 +417,10 @@ impl Gateway {
                 return false;
             }
             if is_with_leader && now >= sent.repeat.0 {
-                let is_large = sent.open.request.program.len() > CHEAP_REPEAT_BYTES_MAX;
+                let is_large = sent.open.is_large();
                 // Once it is overdue it goes often, or a link that flaps in step with the repeats would lose them all.
                 let pace = if now >= sent.open.deadline { tuning.timeouts.heartbeat } else { sent.repeat.1 };
-                // Only the reply to a repeat says that it is queued, so even a large one goes twice within its grace.
+                // Even a large one goes twice within its grace.
                 let wait = if is_large { (2 * sent.repeat.1).min(tuning.limits.background_time_max) } else { pace };
                 sent.repeat = (now + wait, wait);
                 repeats.push(sent.open.forward(now, sequence));
@@ -413,6 +435,10 @@ impl Gateway {
 }
 
 impl Open {
+    fn is_large(&self) -> bool {
+        self.request.program.len() > CHEAP_REPEAT_BYTES_MAX
+    }
+
     fn forward(&self, now: Moment, sequence: u64) -> Forwarded {
         Forwarded { sequence, request: self.request.clone(), began: self.began, time_left: self.deadline.since(now) }
     }

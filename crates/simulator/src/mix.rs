@@ -29,8 +29,6 @@ pub struct Mix {
     pub length: Duration,
     /// The room on each disk, if that is limited.
     pub disk_bytes: Option<u64>,
-    /// For a script that stages one of the long waits of docs/limits.md: how long a write with no timeout may take.
-    pub staged_wait: Duration,
     theme: Theme,
     pub(crate) habits: Habits,
     /// Whether the nodes run SQL, for clients with sessions.
@@ -79,7 +77,6 @@ impl Mix {
             tuning: Tuning::default(),
             length: Duration::ZERO,
             disk_bytes: None,
-            staged_wait: Duration::ZERO,
             theme: Theme::Anything,
             habits: Habits::default(),
             has_sql: false,
@@ -322,7 +319,6 @@ impl Mix {
             tuning: draw_tuning(dice, &plan),
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
             disk_bytes: None,
-            staged_wait: Duration::ZERO,
             theme,
             habits: Habits::draw(dice),
             has_sql: false,

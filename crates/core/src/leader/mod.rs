@@ -222,12 +222,13 @@ impl Leader {
             }
             _ => return None,
         };
+        let only_asks = requests.is_empty();
         let Sorted { new, returned, has_repeats } = self.deduplicator.sort(member, incarnation, oldest_open, requests);
         for request in new {
             self.with_scheduler(host, |scheduler, env| scheduler.submit(env, origin(request.sequence), request));
         }
         let mut queued = Vec::new();
-        if has_repeats {
+        if has_repeats || only_asks {
             queued.extend(self.scheduler.queued().filter(|&it| it == origin(it.sequence)).map(|it| it.sequence));
         }
         let has_news = !returned.is_empty() || !queued.is_empty();

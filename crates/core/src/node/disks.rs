@@ -133,8 +133,11 @@ impl Node {
         assert!(self.leader.is_none(), "a leader keeps its store");
         #[cfg(debug_assertions)]
         let before = self.replica.state.applied;
+        let published = self.replica.published;
         let damage;
         (self.replica, damage) = load_replica(&self.context, store, self.time)?;
+        // The next batch may be several snapshots away, and answers that the last view has covered must not wait for it.
+        self.replica.published = published;
         #[cfg(debug_assertions)]
         if Mistake::InstallLateSnapshot.is_planted() && replacement != Replacement::Empty {
             self.replica.state.applied = self.replica.state.applied.max(before);

@@ -25,6 +25,9 @@ impl Run<'_> {
         if memory[self.workload].is_negligible(bytes) {
             return Ok(());
         }
+        if !self.may_reserve {
+            return Err(Stop::OutOfMemory);
+        }
         // It never shrinks, so a statement that has once been granted its peak is refused later only to let an older one finish.
         let reserve = || Box::new(self.view.context.memory_of(self.budget.sender, self.workload).reserve());
         let reservation = self.writes.reservation.get_or_insert_with(reserve);

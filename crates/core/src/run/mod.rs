@@ -145,6 +145,8 @@ pub(crate) struct Run<'a> {
     held_bytes_peak: usize,
     /// What its thread had when it began, if that is measured.
     thread_bytes_before: Option<isize>,
+    /// Whether it may draw on the pool of memory.
+    pub may_reserve: bool,
     feed: Option<Box<OpenFeed>>,
     failure: Option<DiskError>,
 }
@@ -219,6 +221,7 @@ impl<'a> Run<'a> {
             held_fragments: BTreeSet::new(),
             held_bytes: 0,
             held_bytes_peak: 0,
+            may_reserve: true,
             thread_bytes_before: view.context.tuning.limits.measures_memory.then(allocated::thread_bytes),
             feed: None,
             failure: None,
@@ -243,9 +246,11 @@ impl<'a> Run<'a> {
             None => self.rows.get(key, self.at),
         };
         let summary_changes = SummaryChanges::find(&*context.executor, &self.frontier.own, &self.writes, stored)?;
-        let mut discarded = Vec::new();
+        let (mut discarded, mut discarded_additions) = (Vec::new(), Vec::new());
         if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
             discarded.extend(self.writes.keys().take(DISCARDED_MAX).cloned());
+            let grows = |&it: &Fragment| !it.is_schema() && self.writes.within(it).any(|(_, existed, _)| !existed);
+            discarded_additions.extend(self.writes.fragments().filter(grows));
             (self.writes, self.receipts) = Default::default();
         }
         let (needs_all_sites, ran_under) = (self.needs_all_sites, self.frontier.changes.adopted);
@@ -257,6 +262,7 @@ impl<'a> Run<'a> {
             result,
             writes,
             discarded,
+            discarded_additions,
             packed: None,
             ranges,
             schema_change,

@@ -24,6 +24,8 @@ pub(crate) struct Ran {
     pub writes: WriteSet,
     /// The first few keys that it wrote, if its program did not ask to commit and `writes` is therefore empty.
     pub discarded: Vec<Bytes>,
+    /// The fragments to which such a run would have added rows.
+    pub discarded_additions: Vec<Fragment>,
     /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
     pub packed: Option<Box<Packed>>,
     /// Rising, and at most one in each fragment: the least span that has all its packed writes, or all of one that it holds.

@@ -62,11 +62,15 @@ impl Simulation {
         self.check_punctuality(submission, outcome)
     }
 
-    /// Whether the log at `node` says that `peer` is no eager peer for now, and its site was entitled to say so.
+    /// Whether the log at `node` says that `peer` is no eager peer for now, and its site was entitled to say so. For a node
+    /// that has set its store aside, and so knows nothing, the member that has applied most speaks.
     fn has_suspended(&self, node: NodeId, peer: SiteId) -> bool {
         let name = self.placement().site_name(peer);
+        let furthest =
+            || self.placement().nodes(node.site).filter_map(|it| self.status(it)).max_by_key(|it| it.applied);
+        let status = || self.status(node).filter(|it| it.applied > 0).or_else(furthest);
         (self.is_suspension_asked || self.mix.plans().any(|plan| plan.settings.outages == OutagePolicy::Carry))
-            && self.status(node).is_some_and(|status| status.outages.suspended.iter().any(|it| it == name))
+            && status().is_some_and(|status| status.outages.suspended.iter().any(|it| it == name))
     }
 
     /// By how much the last ping that `peer` has answered took longer than usual. A cut may be noticed that much later.
@@ -176,8 +180,7 @@ impl Simulation {
         if took > limit && timeout.is_none() && (computes || self.history.long.contains(&program.id)) {
             limit += self.time_for_long_runs(submission);
         }
-        let is_staged = timeout.is_none() && took <= self.mix.staged_wait;
-        let is_excused = is_staged || self.had_to_wait_for_slow_node(*node, *began);
+        let is_excused = self.had_to_wait_for_slow_node(*node, *began);
         // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving, or those
         // that have the memory are themselves queued behind long runs.
         let is_in_moving_queue = || {

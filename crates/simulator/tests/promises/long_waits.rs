@@ -1,4 +1,4 @@
-//! The waits of docs/limits.md#some-statements-wait-longer-than-2-s. Each ends, costs only time, and gives way to a timeout.
+//! P50: those that queue behind a wait for a slow site do not each wait for it again.
 
 use std::time::Duration;
 
@@ -13,24 +13,15 @@ fn all_end_within(cluster: &mut Simulation, ids: &[u64], limit: Duration) -> Scr
     Ok(())
 }
 
-/// Some still wait after `first`, all end within `then` more, and the history is right.
-fn end_late(mut cluster: Simulation, ids: &[u64], first: Duration, then: Duration) -> Script {
-    cluster.run_for(first)?;
-    assert!(ids.iter().any(|&id| cluster.outcome(id).is_none()), "none waits for {first:?}");
-    all_end_within(&mut cluster, ids, then)?;
-    cluster.finish().map(drop)
-}
-
 fn terms(timeout: Option<Duration>) -> Terms {
     Terms { timeout, ..Terms::default() }
 }
 
 /// Sends LOW 60 long writes, to each of `tables` in turn, that each need all of its memory. One to `slots` keeps that memory for 2 s,
-/// while it waits in vain for TOP. Each may wait 15 s for the memory, and 2 s for other sites.
+/// while it waits in vain for TOP.
 fn queue_for_memory(tables: &[&str], timeout: Option<Duration>) -> Result<(Simulation, Vec<u64>), Violation> {
     let mut mix = mix();
     mix.tuning.limits.memory_pool_bytes.write = 2000;
-    mix.staged_wait = millis(if tables.len() > 1 { 78_000 } else { 0 });
     let mut cluster = start_with(mix)?;
     cluster.inject(Fault::SlowSite(TOP, millis(6000)))?;
     cluster.run_for(millis(8000))?;
@@ -45,15 +36,17 @@ fn queue_for_memory(tables: &[&str], timeout: Option<Duration>) -> Result<(Simul
 }
 
 #[test]
-fn a_wait_for_memory_ends_after_fifteen_seconds() -> Script {
+fn writes_that_queue_for_memory_wait_for_a_slow_site_only_once() -> Script {
     let (mut cluster, ids) = queue_for_memory(&["slots"], None)?;
-    all_end_within(&mut cluster, &ids, millis(18_000))
+    all_end_within(&mut cluster, &ids, millis(6000))
 }
 
 #[test]
-fn it_lasts_longer_while_some_of_those_ahead_commit_unless_it_has_a_timeout() -> Script {
-    let (cluster, ids) = queue_for_memory(&["slots", "notes"], None)?;
-    end_late(cluster, &ids, millis(18_000), millis(60_000))?;
+fn those_among_them_that_need_no_other_site_commit() -> Script {
+    let (mut cluster, ids) = queue_for_memory(&["slots", "notes"], None)?;
+    all_end_within(&mut cluster, &ids, millis(6000))?;
+    assert!(ids.iter().skip(1).step_by(2).all(|&id| matches!(cluster.outcome(id), Some(Outcome::Finished(_)))));
+    cluster.finish()?;
     let (mut cluster, ids) = queue_for_memory(&["slots", "notes"], Some(millis(2000)))?;
     all_end_within(&mut cluster, &ids, millis(2500))?;
     cluster.finish().map(drop)
@@ -63,7 +56,6 @@ fn it_lasts_longer_while_some_of_those_ahead_commit_unless_it_has_a_timeout() ->
 fn write_amid_smaller_ones(count: u8, timeout: Option<Duration>) -> Result<(Simulation, Vec<u64>), Violation> {
     let mut mix = mix();
     mix.tuning.limits.memory_pool_bytes.write = 128_000;
-    mix.staged_wait = millis(if count > 11 { 18_000 } else { 0 });
     let mut cluster = start_with(mix)?;
     let (slots, notes, leader) = (cluster.place("slots", "LOW"), cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
     cluster.inject(Fault::SlowSite(TOP, millis(6000)))?;
@@ -88,9 +80,10 @@ fn a_large_write_gets_the_memory_when_those_ahead_of_it_have_ended() -> Script {
 
 /// They go on coming for 12 s.
 #[test]
-fn those_that_come_later_keep_it_waiting_unless_it_has_a_timeout() -> Script {
+fn those_that_come_later_do_not_overtake_it() -> Script {
     let (cluster, large) = write_amid_smaller_ones(35, None)?;
-    end_late(cluster, &large, millis(100), millis(6000))?;
+    assert!(matches!(cluster.outcome(large[0]), Some(Outcome::Finished(_))));
+    cluster.finish()?;
     let (mut cluster, large) = write_amid_smaller_ones(35, Some(millis(2000)))?;
     all_end_within(&mut cluster, &large, millis(100))?;
     cluster.finish().map(drop)
@@ -99,9 +92,7 @@ fn those_that_come_later_keep_it_waiting_unless_it_has_a_timeout() -> Script {
 /// Sends TOP `count` changes of the schema that also write a row. LOW holds that row and grants their fences, but confirms no more
 /// of the stream, so none can commit.
 fn change_beside_a_stalled_holder(count: u8, timeout: Option<Duration>) -> Result<(Simulation, Vec<u64>), Violation> {
-    let mut mix = mix();
-    mix.staged_wait = millis(if count > 1 { 17_000 } else { 0 });
-    let mut cluster = start_with(mix)?;
+    let mut cluster = start_with(mix())?;
     let (berths, leader) = (cluster.place("berths", "TOP"), cluster.roles(TOP)[0]);
     members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Hang(node, WriteKind::Store, true)))?;
     cluster.commit(leader, berths, 100)?;
@@ -120,9 +111,10 @@ fn a_change_that_a_holder_keeps_from_committing_is_refused_after_two_tries() -> 
 }
 
 #[test]
-fn it_waits_behind_others_that_cannot_commit_unless_it_has_a_timeout() -> Script {
-    let (cluster, ids) = change_beside_a_stalled_holder(4, None)?;
-    end_late(cluster, &ids, millis(4000), millis(13_000))?;
+fn changes_that_cannot_commit_give_each_other_no_more_time() -> Script {
+    let (mut cluster, ids) = change_beside_a_stalled_holder(4, None)?;
+    all_end_within(&mut cluster, &ids, millis(4000))?;
+    cluster.finish()?;
     let (mut cluster, ids) = change_beside_a_stalled_holder(4, Some(millis(2000)))?;
     all_end_within(&mut cluster, &ids, millis(2500))?;
     cluster.finish().map(drop)

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tidemark_base::{Placement, Stage};
 use tidemark_core::{Outcome, WriteKind};
-use tidemark_simulator::{Fault, Mix, Op};
+use tidemark_simulator::{Fault, Mix, Op, Path};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, members, millis, plan, start, start_with};
 
@@ -53,6 +53,32 @@ fn a_fill_whose_chunks_are_confirmed_promptly_is_not_held_to_an_eighth_of_the_wi
     assert!(cluster.run_until(millis(60_000), |it| it.stage_at(MIDDLE) > Some((number, Stage::Fill)))?);
     assert!(cluster.now() - began < millis(4000), "the fill took {:?}", cluster.now() - began);
     Ok(())
+}
+
+/// The follower has the outcome, but is cut off before it hears that the other sites have the change.
+#[test]
+fn an_answer_that_waits_for_holders_does_not_also_wait_for_the_log_after_a_snapshot() -> Script {
+    let mut mix = Mix::quiet(plan());
+    (mix.tuning.sizes.log_bytes_max, mix.tuning.sizes.flush_bytes) = (1000, 1000);
+    let mut cluster = start_with(mix)?;
+    let ([leader, follower, third], notes) = (cluster.roles(TOP), cluster.place("notes", "TOP"));
+    let change = Op::CreateOrDrop { name: 9, layout: cluster.placement().layout("notes") };
+    let (rows, copies) = (cluster.count_versions(follower, notes), cluster.coverage().count(Path::StoreCopied));
+    let id = cluster.submit(follower, vec![change, Op::put(notes, 0)])?;
+    assert!(cluster.run_until(millis(2000), |it| it.count_versions(follower, notes) > rows)?);
+    cluster.separate(vec![follower], vec![leader, third])?;
+    for key in 1..20 {
+        cluster.write(leader, vec![Op::Put { place: notes, key, padding: 700 }])?;
+    }
+    cluster.run_for(millis(500))?;
+    cluster.inject(Fault::Mend(vec![follower], vec![leader, third]))?;
+    cluster.inject(Fault::Mend(vec![leader, third], vec![follower]))?;
+    assert!(cluster.run_until(millis(2000), |it| it.coverage().count(Path::StoreCopied) > copies)?);
+    cluster.separate(vec![follower], vec![leader, third])?;
+    assert_eq!(cluster.outcome(id), None);
+    cluster.run_for(millis(2500))?;
+    assert!(matches!(cluster.outcome(id), Some(Outcome::Finished(_))), "{:?}", cluster.outcome(id));
+    cluster.finish().map(drop)
 }
 
 /// The rows are 175 kB. A holder that is sent them all at once takes a backlog's worth, and then nothing until the repeat.

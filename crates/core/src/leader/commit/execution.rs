@@ -69,7 +69,7 @@ impl Execution {
         self.spent += ran.spent;
         self.runs += 1;
         if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) || ran.needs_packing(&self.context.tuning) {
-            self.long.adopt(id, &ran);
+            self.long.adopt(id, transaction.sender, &ran);
             return Ok(Next::Again);
         }
         Ok(Next::Judge(Box::new(ran)))

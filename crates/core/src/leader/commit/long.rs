@@ -30,6 +30,8 @@
 //! A large result must be staged before it commits (see [`super::pacing`]). An optimistic run goes on being checked
 //! meanwhile. One that had the site to itself keeps the site.
 
+mod memory_queue;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -37,6 +39,7 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Position, Stop, Workload};
 
+use self::memory_queue::{Lack, Standing};
 use super::key_hold::KeyHold;
 use super::last_run::LastRun;
 use super::transaction::Transaction;
@@ -108,6 +111,7 @@ struct Running {
 
 #[derive(Default)]
 struct Long {
+    sender: Option<Sender>,
     stage: Stage,
     /// How many of its latest runs took longer than it could have the site.
     overlong_runs: u32,
@@ -128,6 +132,7 @@ struct Long {
     is_cancelled: Arc<AtomicBool>,
     /// Whether a run of it has been turned away for lack of memory.
     is_crowded_out: bool,
+    memory: Standing,
     /// Since when it has been waiting for room after that, or in the queue, and how long its earlier such waits were.
     /// In the queue, they count only since it last moved up.
     waiting_since: Option<Moment>,
@@ -159,6 +164,8 @@ struct Launch {
     /// If it is a [`Rerun`], how long the run before it took.
     first_run: Option<Duration>,
     is_spare: bool,
+    /// Whether it must leave the memory to an older one.
+    gives_way: bool,
 }
 
 /// Whether a transaction may have the site to itself again before `alone_from`.
@@ -290,9 +297,9 @@ impl LongRuns {
     }
 
     /// `ran` is its run on the node's own thread.
-    pub fn adopt(&mut self, id: TransactionId, ran: &Ran) {
+    pub fn adopt(&mut self, id: TransactionId, sender: Option<Sender>, ran: &Ran) {
         let computes = ran.spent > ORDINARY_UNITS_MAX || ran.entry_bytes() > ORDINARY_BYTES_MAX;
-        self.transactions.insert(id, Long { computes, ..Long::default() });
+        self.transactions.insert(id, Long { sender, computes, ..Long::default() });
     }
 
     pub fn forget(&mut self, id: TransactionId) {
@@ -379,6 +386,7 @@ impl LongRuns {
             _ => {}
         }
         let holds_keys = self.key_hold.as_ref().is_some_and(|hold| hold.id == id && !hold.has_run);
+        let is_behind_another = self.is_behind_another(now, id);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
         let at = pending.frontier.next_position(transaction.lane);
         let spoilt_run = long.spoilt_run.take();
@@ -407,8 +415,12 @@ impl LongRuns {
             (ran.reads, ran.limit) = (std::mem::take(&mut transaction.last_run.reads), limit);
             return Next::Judge(ran);
         }
-        let lacks_memory =
-            long.is_crowded_out && !self.context.memory_of(transaction.sender, Workload::Write).is_mostly_free();
+        // Other writes wait for one that has the site, or has fenced the catalog.
+        let gives_way = is_behind_another && !is_alone && transaction.time_for_fencing.is_zero();
+        let lacks_memory = long.memory.lack.is_some_and(|(lack, _)| {
+            let pool = self.context.memory_of(transaction.sender, Workload::Write);
+            gives_way || lack == Lack::PoolWasFull && !pool.is_mostly_free()
+        });
         let first_run = if let Rerun::Due(took) = long.rerun { Some(took) } else { None };
         let first_run = first_run.filter(|_| is_alone && limit.is_none());
         let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
@@ -441,7 +453,7 @@ impl LongRuns {
             view,
             pending,
             (id, transaction),
-            Launch { is_alone, goes_first, interrupts, first_run, is_spare },
+            Launch { is_alone, goes_first, interrupts, first_run, is_spare, gives_way },
         )
     }
 
@@ -451,7 +463,7 @@ impl LongRuns {
         view: &Arc<View>,
         pending: &Pending,
         (id, transaction): (TransactionId, &Transaction),
-        Launch { is_alone, goes_first, interrupts, first_run, is_spare }: Launch,
+        Launch { is_alone, goes_first, interrupts, first_run, is_spare, gives_way }: Launch,
     ) -> Next {
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
         if let Some(keys) = long.keys_to_hold.take().filter(|_| is_alone && !goes_first && first_run.is_none()) {
@@ -486,7 +498,7 @@ impl LongRuns {
             false => client_deadline.unwrap_or(now + tuning.limits.background_time_max),
         };
         take_place(&mut self.running, Running { id, sender, since: now, is_spare, has_site: holds_writes, crowd: 0 });
-        (long.started_at, long.has_gone_first) = (now, goes_first);
+        (long.started_at, long.has_gone_first, long.memory.gives_way) = (now, goes_first, gives_way);
         // A run that has noticed its deadline may still take a while to come back, on a busy machine.
         long.abandon_at = Some(deadline + tuning.limits.exclusive_time_max);
         let mut frontier = pending.frontier.clone();
@@ -496,6 +508,7 @@ impl LongRuns {
             program: transaction.program.clone(),
             sender,
             is_spare,
+            may_reserve: !gives_way,
             view: view.clone(),
             frontier,
             overlay: is_alone.then(|| pending.overlay.clone()),
@@ -529,6 +542,8 @@ impl LongRuns {
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
+        let lack = if long.memory.gives_way { Lack::GaveWay } else { Lack::PoolWasFull };
+        long.memory.lack = is_crowded_out.then_some((lack, now));
         long.time_spent += took;
         long.is_lengthy |= took > BRIEF_RUN_MAX;
         long.computes |= long.is_lengthy || ran.spent > ORDINARY_UNITS_MAX;

@@ -28,6 +28,8 @@ pub(in crate::leader) struct SchemaQueue {
     waiting: BTreeMap<TransactionId, (ChangesSchema, Option<CatalogKeys>)>,
     /// See [`Demand::timeout_at`].
     pub timeout_at: Option<Moment>,
+    /// Whether this leader has prepared a change whose number is not decided yet.
+    has_prepared: bool,
     /// As they were at the last [`Self::review`].
     adopted: ChangeNumber,
     had_free_ballot: bool,
@@ -39,6 +41,8 @@ pub(in crate::leader) struct SchemaQueue {
 /// What has happened since the last review.
 pub(in crate::leader) struct News {
     pub adopted: Vec<Arc<SchemaChange>>,
+    /// Whether any of them is more than the end of a change that this site has given up.
+    pub has_moved: bool,
     /// Whether a transaction that waits for [`Blocker::Ballot`] might now go on.
     pub may_go_on: bool,
     /// Whether a fence on the catalog may have been lifted here.
@@ -54,6 +58,7 @@ impl SchemaQueue {
             trust,
             waiting,
             timeout_at: None,
+            has_prepared: false,
             adopted,
             had_free_ballot,
             had_all_sites,
@@ -100,7 +105,9 @@ impl SchemaQueue {
         if has_lifts {
             self.fence_ids = state.fence_ids().collect();
         }
-        News { adopted, may_go_on, has_lifts }
+        let had_prepared = !adopted.is_empty() && std::mem::take(&mut self.has_prepared);
+        let has_moved = adopted.iter().any(|it| !(had_prepared && it.is_void() && it.origin == self.context.site));
+        News { adopted, has_moved, may_go_on, has_lifts }
     }
 
     /// What the transaction must wait for, if that is known without another run.
@@ -190,7 +197,7 @@ impl SchemaQueue {
         mut rows: Update,
         held: Vec<Span>,
     ) -> Position {
-        self.timeout_at = it.has_timeout.then_some(it.deadline);
+        (self.timeout_at, self.has_prepared) = (it.has_timeout.then_some(it.deadline), true);
         rows.position = covered.position().next_prepared().expect("it has been judged");
         let count = rows.writes.partition_point(|write| Fragment::of(&write.key).is_catalog());
         let placement = self.context.placement();

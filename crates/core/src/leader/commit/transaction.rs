@@ -23,6 +23,7 @@ use super::last_run::LastRun;
 use super::late::fences::LateClaim;
 use super::waiting::Blocker;
 use crate::leader::intents::IntentClaim;
+use crate::run::Ran;
 use crate::site::Limit;
 use crate::{LockerId, Queueing, Reliance, RowUses, Sender};
 
@@ -180,6 +181,13 @@ impl Transaction {
         }
     }
 
+    /// Counts a wait that has been allowed for, after all.
+    pub fn shorten_deadline(&mut self, span: Duration) {
+        if !self.has_timeout {
+            self.deadline = self.deadline - span;
+        }
+    }
+
     /// It must wait for this incomplete copy.
     pub fn note_limit(&mut self, limit: Limit) {
         self.limit = Some(limit);
@@ -207,12 +215,13 @@ impl Transaction {
         !self.uses.blind.contains(key) && !self.deferred.contains(key)
     }
 
-    /// If it asks for the lease of a last try: the indexes that it must fence whole. The keys of their entries depend on
-    /// values that the block has yet to read or send. `discarded` is what its rehearsal wrote.
-    pub fn leased_indexes(&self, discarded: &[Bytes]) -> Vec<Fragment> {
+    /// If it asks for the lease of a last try: the fragments that it must fence whole. The keys of new rows, and of entries in
+    /// indexes, depend on values that the block has yet to read or send.
+    pub fn leased_whole(&self, rehearsal: &Ran) -> Vec<Fragment> {
         let Some((_, rows)) = self.joining().filter(|_| self.is_last_try()) else { return Vec::new() };
-        let fragments = rows.iter().chain(discarded).map(|key| Fragment::of(key));
-        BTreeSet::from_iter(fragments.filter(|fragment| fragment.table.is_index())).into_iter().collect()
+        let fragments = rows.iter().chain(&rehearsal.discarded).map(|key| Fragment::of(key));
+        let indexes = fragments.filter(|fragment| fragment.table.is_index());
+        BTreeSet::from_iter(indexes.chain(rehearsal.discarded_additions.iter().copied())).into_iter().collect()
     }
 
     /// Whether its block has lost twice, and so asks for a lease of any length.

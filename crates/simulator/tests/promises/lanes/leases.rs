@@ -147,6 +147,45 @@ fn it_keeps_its_lease_too_if_a_standby_has_the_private_rows() -> Script {
     add_note_in_last_try(start_on(mix)?)
 }
 
+/// The fence for the key of the try before would not cover it, and a wait for another would end the lease.
+#[test]
+fn a_last_try_that_adds_a_row_with_an_eager_peer_needs_no_new_fence() -> Script {
+    for has_late_lane in [false, true] {
+        let mut cluster = if has_late_lane { start()? } else { crate::cluster::start_with(mix())? };
+        let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
+        let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
+        let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+        let rehearsal = cluster.submit_with(node, vec![Op::put(berths, 101), Op::Fail], terms)?;
+        let leased_at = finished(&mut cluster, rehearsal)?.position.tick;
+        let commit = cluster.submit_queueing(node, vec![Op::put(berths, 102)], Some(Queueing::Leave(LockerId(1))))?;
+        let waited = finished(&mut cluster, commit)?.position.tick.since(leased_at);
+        assert!(waited < LOCAL, "{waited:?}, with has_late_lane = {has_late_lane}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// It waits for a fence meanwhile. An answer from the early lane comes with no lease once there are two.
+#[test]
+fn a_last_try_gets_a_lease_although_the_late_lane_starts_while_it_asks() -> Script {
+    for delay in (0..400).step_by(20).map(millis) {
+        let mut cluster = crate::cluster::start_with(mix())?;
+        let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
+        cluster.choose_lanes(TOP, [(table(&cluster, "slots"), Some(counter_up_to(1)))].into_iter().collect());
+        cluster.run_for(delay)?;
+        let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
+        let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+        let rehearsal = cluster.submit_with(node, vec![Op::put(berths, 101), Op::Fail], terms)?;
+        finished(&mut cluster, rehearsal)?;
+        let rival = cluster.submit(node, vec![Op::put(berths, 101)])?;
+        cluster.run_for(millis(5))?;
+        let commit = cluster.submit_queueing(node, vec![Op::put(berths, 101)], Some(Queueing::Leave(LockerId(1))))?;
+        let (commit, rival) = (finished(&mut cluster, commit)?, finished(&mut cluster, rival)?);
+        assert!(commit.position < rival.position, "it is overtaken when it asks after {delay:?}");
+    }
+    Ok(())
+}
+
 /// Its rehearsal wrote the note of the try before, and its COMMIT writes a new one.
 fn add_note_in_last_try(mut cluster: Simulation) -> Script {
     cluster.choose_lanes(TOP, [(table(&cluster, "slots"), Some(counter_up_to(1)))].into_iter().collect());

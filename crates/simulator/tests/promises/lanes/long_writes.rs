@@ -99,7 +99,7 @@ fn a_write_that_is_long_only_by_its_size_queues_like_those_that_compute() -> Scr
     Ok(())
 }
 
-/// Its node repeats so large a request less and less often, and hears of the queue only in reply.
+/// Its node repeats so large a request less and less often.
 #[test]
 fn a_large_request_is_not_given_up_as_unknown_after_minutes_in_the_queue() -> Script {
     let mut cluster = start()?;
@@ -152,6 +152,28 @@ fn writes_that_have_queued_for_long_go_on_to_the_next_leader() -> Script {
     let ids = ids.collect::<Result<Vec<_>, _>>()?;
     keep_note_hot(&mut cluster, &ids, millis(20_000))?;
     cluster.inject(Fault::Kill(leader))?;
+    all_commit(cluster, &ids)
+}
+
+#[test]
+fn so_does_a_large_request_that_has_not_been_repeated_for_long() -> Script {
+    let mut cluster = start()?;
+    let [leader, follower, third] = cluster.roles(LOW);
+    let mut ids = Vec::new();
+    for key in 10..20 {
+        // The reply to a small request's repeat would tell of the large one too.
+        let (node, padding) = if key < 19 { (third, 0) } else { (follower, 30_000) };
+        let work = computing(millis(900)).into_iter().chain(vec![Op::Compute(0); padding]);
+        ids.push(cluster.submit(node, from_hot_note(&cluster, work, "notes", key))?);
+    }
+    keep_note_hot(&mut cluster, &ids, millis(20_000))?;
+    assert!(cluster.outcome(ids[9]).is_none(), "it queues");
+    cluster.inject(Fault::Kill(leader))?;
+    // Its node notices that the leader is gone before there is another.
+    cluster.separate(vec![follower], vec![third])?;
+    cluster.run_for(millis(550))?;
+    cluster.inject(Fault::Mend(vec![follower], vec![third]))?;
+    cluster.inject(Fault::Mend(vec![third], vec![follower]))?;
     all_commit(cluster, &ids)
 }
 

@@ -67,13 +67,13 @@ impl EarlyLane {
         waiting: &mut Waiting,
     ) -> Result<Covered, Decision> {
         let ranges = ran.ranges();
-        let (queued, indexes) = match it.joining() {
+        let (queued, whole) = match it.joining() {
             Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => {
-                (keys, Vec::from_iter(it.leased_indexes(&ran.discarded).into_iter().map(|index| index.span())))
+                (keys, Vec::from_iter(it.leased_whole(ran).into_iter().map(|fragment| fragment.span())))
             }
             _ => (&[][..], Vec::new()),
         };
-        let (keys, ranges) = (|| ran.writes.keys().chain(queued), if indexes.is_empty() { ranges } else { &indexes });
+        let (keys, ranges) = (|| ran.writes.keys().chain(queued), if whole.is_empty() { ranges } else { &whole });
         let mut needs = Needs::of(&self.context, keys(), ranges);
         if env.pending.frontier.own.panel.is_some() {
             needs.add_carried(&self.context, keys(), ranges);
@@ -86,7 +86,9 @@ impl EarlyLane {
         it.early_writes.clone_from(&needs.all_fragments);
         let frontier = &env.pending.frontier;
         let reads_late = || frontier.has_late_lane() && ran.reads.has_late_rows(&self.context, frontier);
-        if writes_late(frontier, it) || ran.limit.is_some() && reads_late() {
+        // The late lane has started while it waited, and only that gives leases now.
+        let needs_lease = it.joining().is_some() && it.is_last_try() && frontier.has_late_lane();
+        if writes_late(frontier, it) || ran.limit.is_some() && reads_late() || needs_lease {
             return Err(self.move_to_late(env, it, waiting));
         }
         if !std::mem::replace(&mut it.has_shown_interest, true) || ran.limit.is_some() {

@@ -62,7 +62,7 @@ impl LateLane {
             written.dedup();
         }
         let queued = it.joining().filter(|_| written.is_empty()).map_or(&[][..], |(_, keys)| keys);
-        let mut whole = it.leased_indexes(&ran.discarded);
+        let mut whole = it.leased_whole(ran);
         // A last try may add a row under a new key. In this lane even a row that no other site holds needs a fence, and a
         // wait for that would end the lease. A standby's copy, like any report copy, has no writers for a wide fence to hold up.
         // The same goes for an early row with only lazy holders, which needs no fence with one lane either.

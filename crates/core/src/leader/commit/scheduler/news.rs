@@ -111,6 +111,8 @@ impl Scheduler {
             if change.origin == self.context.site && !change.is_void() {
                 self.spreading.note_change(env, change);
             }
+        }
+        if news.has_moved {
             // Changes take their turns, and time spent in a queue that moves is no wait for a lost site. Other sites can
             // win the ballot again and again, so the extension is bounded, as that of a large transaction is.
             for id in self.schema_queue.ids() {

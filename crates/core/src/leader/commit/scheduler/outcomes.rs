@@ -69,6 +69,9 @@ impl Scheduler {
 
     /// There is a `haste` if the answer waits for other sites.
     pub(super) fn conclude(&mut self, pending: &mut Pending, taken: Taken, outcome: Outcome, haste: Option<Duration>) {
+        if matches!(outcome, Outcome::Refused(_)) {
+            self.execution.long.note_refusal(taken.id);
+        }
         let origin = self.forget(pending, taken).origin;
         let (is_spreading, haste) = (haste.is_some(), haste.filter(|haste| !haste.is_zero()));
         pending.record(Event::Conclude { origin, outcome, is_spreading, haste });

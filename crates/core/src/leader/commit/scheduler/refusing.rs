@@ -51,6 +51,7 @@ impl Scheduler {
             let taken = self.transactions.take(id).expect("it leaves the queue when it ends");
             self.carry_out(env, taken, Decision::End(Outcome::Refused(refusal)));
         }
+        self.execution.long.note_waits(env.now, &mut self.transactions);
         self.refuse_where(env, |this, outlook, it| {
             let has_queued_too_long = || outlook.now >= it.deadline && this.stager.is_overdue(outlook.now, it.origin);
             outlook
