@@ -131,7 +131,7 @@ impl Simulation {
         let was_open = self.process(node).open.remove(&id);
         ensure!(was_open, Contract, "{} answered T{id}, which was not open there, with {outcome:?}", self.name(node));
         self.note(&encode(&outcome));
-        self.check_outcome(id, &outcome)?;
+        self.wrong_outcome = self.wrong_outcome.take().or(self.check_outcome(id, &outcome).err());
         match &outcome {
             Outcome::Finished(finished) => {
                 let position = finished.position;

@@ -146,7 +146,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn has_view(&self, node: NodeId) -> bool {
+    pub(crate) fn has_view(&self, node: NodeId) -> bool {
         self.machine(node).process.as_ref().is_some_and(|process| process.view.is_some())
     }
 }

@@ -25,9 +25,14 @@ impl SuddenLoss {
     /// may have been read, even at a site whose stream has ended in the middle of a later reseed, and so not `is_clean`.
     pub fn counts(&self, site: SiteId, is_clean: bool, key: &[u8]) -> bool {
         let (Some(placement), fragment) = (&self.gathered, Fragment::of(key)) else { return is_clean };
-        let left = placement.spec().loss.as_ref().and_then(|loss| loss.leftovers.get(&self.key_of(fragment)));
-        let has_copy = |it| placement.held_before_loss(it, fragment) || left.is_some_and(|left| left.contains(&it));
+        let has_copy = |it| placement.held_before_loss(it, fragment) || self.has_leftover(it, fragment);
         is_clean && has_copy(site) || !placement.sites().any(has_copy)
+    }
+
+    /// Whether `site` still had a copy of `fragment` that a change was dropping.
+    pub fn has_leftover(&self, site: SiteId, fragment: Fragment) -> bool {
+        let loss = self.gathered.as_ref().and_then(|placement| placement.spec().loss.as_ref());
+        loss.and_then(|loss| loss.leftovers.get(&self.key_of(fragment))).is_some_and(|left| left.contains(&site))
     }
 
     /// The survivors that held `fragment` in the plan that was in force, and so were sent all writes to it.

@@ -51,6 +51,8 @@ pub(crate) struct Retiring {
     last_in_lane: BTreeMap<(SiteId, Fragment), [Position; 2]>,
     /// By site and key: the lost site's last write from while that site had no copy, and none was being added.
     before_copy: BTreeMap<(SiteId, Bytes), Position>,
+    /// Those of them after which the site was given a copy, and the last placement that has been looked at for that.
+    before_fill: (BTreeMap<(SiteId, Bytes), Position>, u32),
     /// Once the stream ends have been agreed.
     pub loss: Option<Loss>,
     /// When it is to be lost, once the change of placement has got far enough.
@@ -135,16 +137,25 @@ impl Simulation {
     /// A site that later becomes a holder is filled after these writes, so it must reflect them even if it is sent no trace of them.
     fn note_writes_before_copies(&mut self, node: NodeId, batch: &Batch) {
         let is_doomed = self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site);
-        if !is_doomed || batch.versions.is_empty() {
+        let Some(process) = self.machine(node).process.as_ref().filter(|_| is_doomed) else { return };
+        let plan = process.node.plan().clone();
+        let (placement, sites) = (&plan.placement, Vec::from_iter(self.placement().sites()));
+        if !placement.has_site(node.site) {
+            return;
+        }
+        let Retiring { before_copy, before_fill: (before_fill, number), .. } = &mut self.retiring;
+        if placement.spec().number > *number {
+            *number = placement.spec().number;
+            let is_fed = |(site, key): &(SiteId, Bytes)| {
+                placement.holding(node.site, Fragment::of(key)).is_some_and(|it| it.audience.contains(site))
+            };
+            before_fill.extend(before_copy.clone().into_iter().filter(|(it, _)| is_fed(it)));
+        }
+        if batch.versions.is_empty() {
             return;
         }
         // The survivors may never follow it to the switch, and would then keep the copies that it has ceased to feed.
         if self.status(node).is_none_or(|it| it.placement.change.is_some_and(|change| change.stage == Stage::Switch)) {
-            return;
-        }
-        let plan = self.process(node).node.plan().clone();
-        let (placement, sites) = (&plan.placement, Vec::from_iter(self.placement().sites()));
-        if !placement.has_site(node.site) {
             return;
         }
         for (key, version) in batch.versions.iter().filter(|(_, it)| placement.is_committer(node.site, it.position)) {
@@ -166,7 +177,10 @@ impl Simulation {
         };
         let stored = self.retiring.newest.iter().filter(|((site, key), _)| counts(*site, key));
         let filled = self.retiring.before_copy.iter().filter(|((site, key), _)| is_clean(*site) && holds(*site, key));
-        for ((_, key), &position) in stored.chain(filled) {
+        // A copy that was being dropped has those from before its fill, but not those from after it ceased to be fed.
+        let is_left = |site, key| self.retiring.sudden.iter().any(|it| it.has_leftover(site, Fragment::of(key)));
+        let left = self.retiring.before_fill.0.iter().filter(|((site, key), _)| is_clean(*site) && is_left(*site, key));
+        for ((_, key), &position) in stored.chain(filled).chain(left) {
             let newest = newest.entry(key.clone()).or_default();
             *newest = position.max(*newest);
         }
@@ -232,8 +246,8 @@ impl Simulation {
         let nodes: Vec<_> = self.placement().nodes(departure.site).collect();
         let serving = |it: &Self, node| it.status(node).filter(|status| status.serving && !departure.is_lost);
         for &node in &nodes {
-            // One that still fetches a snapshot cannot know yet. Its reads are judged like those of any node that trails.
-            let is_excused = serving(self, node).is_none_or(|status| status.storage.snapshot_from.is_some());
+            // One that still needs a snapshot cannot know yet. Its reads are judged like those of any node that trails.
+            let is_excused = serving(self, node).is_none_or(|status| status.storage.rebuilding);
             ensure!(is_excused, Ownership, "{} serves after its retirement", self.name(node));
         }
         self.eventually(|simulation| {
@@ -255,7 +269,7 @@ impl Simulation {
             self.lose_site_at(stage);
             return false;
         }
-        let Departure { retirement, site, is_lost, .. } = self.mix.departure.clone().expect("the mix has one");
+        let Departure { retirement, site, heir, is_lost, .. } = self.mix.departure.clone().expect("the mix has one");
         // The site must have been founded, since the others would otherwise wait for it to confirm that they are new.
         let is_founded = || self.placement().sites().all(|site| self.has_served(site));
         if !(self.has_retirement_begun() || is_founded() && self.has_reshaping_ended()) {
@@ -278,6 +292,11 @@ impl Simulation {
         let Some(step) = step.filter(|&step| may_accept || step != RetirementStep::Accept) else { return is_at_rest };
         let is_impatient = !self.is_healed && !self.mix.has_sql && self.dice.chance(0.05);
         if self.now < self.retiring.rests_until || step != RetirementStep::Seal && !is_at_rest && !is_impatient {
+            return false;
+        }
+        // The SQL clients' checker dates the gathering by the heir's view, which a new leader may not have yet.
+        let lacks_view = leaders.iter().any(|&(it, _)| it.site == heir && !self.has_view(it));
+        if step == RetirementStep::Gather && self.mix.has_sql && lacks_view {
             return false;
         }
         self.retiring.rests_until = self.now + self.dice.millis(100..=3000);

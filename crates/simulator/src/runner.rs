@@ -191,7 +191,7 @@ impl fmt::Display for Summary {
             "{passed} seeds passed ({events} events, {seconds} simulated seconds, trace {trace_hash:x})"
         )?;
         let Some(Failure { seed, .. }) = failures.first() else { return Ok(()) };
-        writeln!(formatter, " and {} failed. To watch the first again:", failures.len())?;
+        writeln!(formatter, " and {} failed. To watch the first again, add the same flags to:", failures.len())?;
         write!(formatter, "cargo run -p tidemark-simulator --example simulate -- --seed {seed} --trace debug")
     }
 }

@@ -41,6 +41,8 @@ pub struct Simulation {
     pub(crate) coverage: Coverage,
     /// Once healed, no fault is drawn or undone, and no more work is drawn.
     pub(crate) is_healed: bool,
+    /// Reported once the present event is over. A run goes on for a while after a failure, so no node's work may be left half done.
+    pub(crate) wrong_outcome: Option<Violation>,
     /// Whether a fault has made copies differ.
     pub(crate) has_changed_rows: bool,
     /// The furthest that any wall clock has been from the truth.
@@ -128,6 +130,7 @@ impl Simulation {
             retiring: Retiring::default(),
             coverage: Coverage::default(),
             is_healed: false,
+            wrong_outcome: None,
             has_changed_rows: false,
             is_suspension_asked: false,
             is_upgrade_asked: false,
@@ -194,7 +197,8 @@ impl Simulation {
             self.now = key.0;
             self.note(&key);
             crate::trace::set_time(self.now);
-            self.happen(*event)?;
+            let happened = self.happen(*event);
+            self.wrong_outcome.take().map_or(happened, Err)?;
         }
         Ok(true)
     }
@@ -206,8 +210,7 @@ impl Simulation {
         if let Err(violation) = &recovery {
             tracing::error!("the first failure, which a later check may hide: {violation}");
             // The receipt of a large update is seen only once that is installed, which is after its client has the answer.
-            // A failure may have cut a node's outputs short, so a panic from here on says nothing, and would hide it.
-            let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.run_for(Duration::from_secs(2))));
+            let _ = self.run_for(Duration::from_secs(2));
         }
         self.check_history()?;
         recovery?;

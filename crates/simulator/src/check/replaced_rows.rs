@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, Mode, Plan, Position};
+use tidemark_base::{Fragment, Lane, LayoutId, Mode, Plan, Position};
 use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
@@ -77,7 +77,7 @@ pub fn check(
 }
 
 /// If `commit` ends a retry whose lease stopped the clock, and ran at that very tick: when the retry asked for the lease.
-/// Such a lease is one for a block that has read, or queued for, rows which other sites write.
+/// Such a lease is one for a block that has read, or queued for, rows which other sites write, or in the late lane, which the early one does.
 fn lease_asked_at(history: &History, plans: &[&Plan], commit: &Submission, at: Position) -> Option<Duration> {
     let Some(Queueing::Leave(locker)) = commit.queueing else { return None };
     let is_its_own = |it: &&Submission| matches!(it.queueing, Some(Queueing::Join(other, _)) if other == locker);
@@ -92,8 +92,8 @@ fn lease_asked_at(history: &History, plans: &[&Plan], commit: &Submission, at: P
         let Some((_, Outcome::Finished(granted))) = &join.ended else { break };
         let Some(Queueing::Join(_, rows)) = &join.queueing else { break };
         let read = transcript_of(granted).into_iter().map(|seen| seen.fragment());
-        let stops_clock =
-            join.is_retry && read.chain(rows.iter().map(|key| Fragment::of(key))).any(is_written_elsewhere);
+        let mut used = read.chain(rows.iter().map(|key| Fragment::of(key)));
+        let stops_clock = join.is_retry && (at.lane() == Lane::Late || used.any(is_written_elsewhere));
         // Only a lease with deferred rows goes on through the block's next request.
         let has_all_rows = granted.turn.as_ref().is_none_or(|it| it.deferred.is_empty());
         if !stops_clock || granted.position.tick != at.tick || asked_at.is_some() && has_all_rows {

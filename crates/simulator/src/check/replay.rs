@@ -26,6 +26,8 @@ struct Turn<'a> {
     node: NodeId,
     /// It must have every change to the schema that was acknowledged before this.
     current_at: Duration,
+    /// When its client learnt the outcome, if ever.
+    ended: Option<Duration>,
     /// The one placement that it can have gone by, if it lay wholly within a settled period.
     settled: Option<&'a Placement>,
     after: Option<Position>,
@@ -50,6 +52,9 @@ pub fn check(
         .flat_map(|turn| turn.transcript)
         .filter(|seen| matches!(seen, Observation::Deleted { .. }));
     let thinned: BTreeSet<_> = deletions.map(Observation::fragment).collect();
+    if let Some(remains) = remains {
+        check_before_loss(&turns, remains, Model::new(placement, thinned.clone()), placement)?;
+    }
     let (mut model, mut schemas) = (Model::new(placement, thinned.clone()), Schemas::new(placement, thinned));
 
     let has_model = |seen: &&Observation| {
@@ -60,10 +65,7 @@ pub fn check(
 
     let mut last_commit = None;
     for turn in &turns {
-        let blame = |Violation { concern, words }| {
-            let who = turn.id.map_or("a read".into(), |id| format!("T{id}"));
-            Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
-        };
+        let blame = |violation| turn.blame(placement, violation);
         if let Some(remains) = remains.filter(|remains| remains.site == turn.node.site) {
             let kept = kept_writes(turn, remains, &reclaimed, &model, coverage).map_err(blame)?;
             let writes = model.run(kept.into_iter().filter(has_model)).map_err(blame)?;
@@ -94,16 +96,45 @@ pub fn check(
     Ok(())
 }
 
+/// Until a site is given up, all see one history, with every write that will be lost. So what had ended by then is judged in full,
+/// at that site too, and whatever the store later says that it has lost.
+fn check_before_loss(
+    turns: &[Turn],
+    remains: &Remains,
+    mut model: Model,
+    placement: &Placement,
+) -> Result<(), Violation> {
+    let follows_loss = |turn: &Turn| {
+        turn.commits && turn.node.site != remains.site && turn.ended.unwrap_or(turn.current_at) >= remains.given_up_at
+    };
+    for turn in turns.iter().take_while(|turn| !follows_loss(turn)).filter(|turn| !turn.is_idle_login) {
+        let has_ended = turn.ended.is_some_and(|at| at < remains.given_up_at);
+        let is_judged =
+            |seen: &&Observation| !seen.fragment().is_schema() && (has_ended || turn.commits && seen.is_write());
+        let writes = model.run(turn.transcript.iter().filter(is_judged)).map_err(|it| turn.blame(placement, it))?;
+        if turn.commits {
+            model.commit(turn.position, writes);
+        }
+    }
+    Ok(())
+}
+
+impl Turn<'_> {
+    fn blame(&self, placement: &Placement, Violation { concern, words }: Violation) -> Violation {
+        let who = self.id.map_or("a read".into(), |id| format!("T{id}"));
+        Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(self.node), self.position))
+    }
+}
+
 /// `writeless` are the submissions that finished without a receipt.
 fn turns_in_order<'a>(
     history: &'a History,
     writeless: &'a [(&Submission, Position, Transcript)],
     clock_error: Duration,
 ) -> Vec<Turn<'a>> {
-    let settled_for = |Submission { node, began, ended, .. }: &Submission| {
-        let ended = ended.as_ref().filter(|(_, outcome)| *outcome != Outcome::Unknown).map(|&(at, _)| at);
-        history.settlements.of_submission(node.site, *began, ended)
-    };
+    let end_of =
+        |it: &Submission| it.ended.as_ref().filter(|(_, outcome)| *outcome != Outcome::Unknown).map(|&(at, _)| at);
+    let settled_for = |it: &Submission| history.settlements.of_submission(it.node.site, it.began, end_of(it));
     let mut turns = Vec::new();
     for (&id, receipt) in &history.receipts {
         let submission = &history.submissions[&id];
@@ -115,6 +146,7 @@ fn turns_in_order<'a>(
             id: Some(id),
             node: submission.node,
             current_at: submission.began,
+            ended: end_of(submission),
             settled: settled_for(submission),
             after: submission.freshness.after,
             transcript: &receipt.transcript,
@@ -130,6 +162,7 @@ fn turns_in_order<'a>(
             id,
             node,
             current_at: submission.began,
+            ended: end_of(submission),
             settled: settled_for(submission),
             after: submission.freshness.after,
             transcript,
@@ -145,6 +178,7 @@ fn turns_in_order<'a>(
             id: None,
             node,
             current_at: began.saturating_sub(read.lag + clock_error),
+            ended: Some(ended),
             settled: history.settlements.of_read(node, began, ended).filter(|_| !read.used_older_view),
             after: read.freshness.after,
             transcript,
@@ -154,7 +188,7 @@ fn turns_in_order<'a>(
     turns
 }
 
-/// What is left of a lost site's transaction. Its reads are not judged, since it may have read what has been lost with it.
+/// What is left of a lost site's transaction. Its reads are not judged here, since it may have read what has been lost with it.
 fn kept_writes<'a>(
     turn: &Turn<'a>,
     remains: &Remains,
