@@ -33,5 +33,4 @@ is long, that it ends, that the whole history is right, and that a timeout of 2 
 **A wrong guess.** We expected those three to pass once they ran to the end. The simulator's own check of punctuality failed them,
 at 8.7, 13.0 and 25.8 s, because it allows a long wait only while the queue ahead makes progress. The old scripts had stopped
 before that check could speak. Widening it for all runs would blind the seeds to a wait that is new. So only these scripts set
-`Mix::staged_wait`. The seeds keep a check that is stricter than P50, and a new seed that fails it may have met this limit and no
-bug.
+`Mix::staged_wait`. Those three waits are now [fixed](bugs/waits_outlast_two_seconds.md), that excuse is gone, and P50 has its old words.

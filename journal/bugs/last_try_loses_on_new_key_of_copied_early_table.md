@@ -7,6 +7,6 @@ for another, which ended its lease. A last try already fenced the whole of a pri
 
 **Fix.** It fences the whole of every early fragment that it writes and that has no eager peer. Those are the ones that need no fence with one lane.
 
-**Cost.** That fragment's readers wait for the lease. A new key in a fragment with an eager peer can still lose, in either lane.
+**Cost.** That fragment's readers wait for the lease. A new key in a fragment with an eager peer has [a fix of its own](last_try_loses_on_new_key_with_eager_peer.md).
 
 **Test.** The contest of the simulator's SQL seeds. It has no script of its own.

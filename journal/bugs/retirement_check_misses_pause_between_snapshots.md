@@ -1,6 +1,6 @@
 # The simulator's check of a retired site misses the pause between two snapshots
 
-**Not fixed.** The fault is in the simulator's check. The run shows no wrong answer and no lost write.
+The fault is in the simulator's check. The run shows no wrong answer and no lost write.
 
 **How it showed.** Seed 801416004 with `--retire`, at `a5c2d1e2`: "Ownership: A-3 serves after its retirement".
 
@@ -16,6 +16,6 @@ Until it has caught up, such a node does say that it is serving, and answers rea
 
 **How sure.** The trace and the code agree on the cause. But the failure ends the run early, so the checks that follow it did not run: that every node of the site stops serving in the end, and those of the final state.
 
-**What would mend it.** The check should excuse a node that needs a snapshot, whether or not a fetch is under way, and go on demanding that it stops serving in the end. That was not tried.
+**Fix.** The check excuses a node that needs a snapshot, whether or not a fetch is under way. It still demands that the node stops serving in the end.
 
-**Test.** `simulate --seed 801416004 --retire`, which fails. There is no script.
+**Test.** `--retire` 960030999 failed in the same pause at `3e967151`, and passes there with this change alone. There is no script.

@@ -1,6 +1,6 @@
 # A change of the schema commits late behind others that are refused
 
-**Not fixed.** It looks like another case of [failing_changes_wait_for_each_other](failing_changes_wait_for_each_other.md), which is the store's fault. It costs only time.
+It looks like another case of [failing_changes_wait_for_each_other](failing_changes_wait_for_each_other.md), which is fixed. It costs only time.
 
 **How it showed.** Seed 803738008 with `--reshape --retire`, at `a5c2d1e2`. T1290, a change of the schema with no timeout, was sent to A at 6.45 s. It committed and was answered after 8.85 s, where the check allows 8 s.
 
@@ -10,4 +10,4 @@ A change that is given up puts off the deadlines of those in the queue (`Schedul
 
 **How sure.** The times are from the trace. It does not show the queue or why each rival timed out, so the cause is inferred from the code and from the likeness to the known bug.
 
-**Test.** `simulate --seed 803738008 --reshape --retire`, which fails. There is no script.
+**Test.** `simulate --seed 803738008 --reshape --retire`, which fails at that commit. Its script is that of the other case.

@@ -16,8 +16,8 @@ Under a debugger, `note_gathering` ran and `hide_orphans_before` filtered rows, 
 That the view was missing is inferred from this and the timing, since the build has no debug information for variables.
 The check stops at Q2669, so what follows it in this seed is unchecked.
 
-**Fix.** Not fixed: there was no time to test a change to a check. One to try: note the position once the heir's leader has a view.
+**Fix.** The simulated operator asks for the gathering only once the heir's leader has a view. The check itself is unchanged.
 
-**Test.** The seed, which still fails. There is no directed test.
+**Test.** None. The seed has not been run again at its commit with this change.
 
     cargo run -p tidemark-simulator --example simulate -- --seed 801832004 --mixed --retire

@@ -1,7 +1,5 @@
 # A write's 15 s for getting memory start anew
 
-**Not fixed: [a stated limit](../limits-of-the-design.md).** It is part of [waits_outlast_two_seconds](waits_outlast_two_seconds.md). It costs only time.
-
 **How it showed.** Seed 540084005 with `--retire`, at `826a1c25`. A site that had been retired as lost went on taking long writes, with a pool of 2,000 bytes for them.
 One was refused after 27 s. [Deploying](../../docs/deploying.md) says that a write waits 15 s for memory, and P50 adds 2 s for other nodes.
 Seed 800444046 with `--retire` looks the same: a write at a lost site waited 22 s for memory.
@@ -17,5 +15,11 @@ Only so many are older, so the wait does end.
 **What was tried.** `forget` was made to pass over writes that had ever been turned away for lack of memory. The seed then passed, and the script below ended in time. That was not kept: such a write could then be refused after 15 s
 in a queue that moves, which is against P131. A sound fix needs a count for each kind of wait, and was not built.
 
-**Test.** `it_lasts_longer_while_some_of_those_ahead_commit_unless_it_has_a_timeout`, in `simulator/tests/promises/long_waits.rs`, which tests the limit as it is stated. The last of its 60 writes ends after 60 s.
+**Fix.** The cause was the waits in a row, and not the count. When a write is refused after it has waited with its memory, those in the queue note for how long they sat through that.
+If one then waits for the same thing (the same peers, copy, fence on the catalog, or clock), that time comes off its own (`LongRuns::note_waits`). A wait that ends in a commit is charged to nobody.
+The 15 s still start anew in a queue that moves, as P131 needs.
+
+**Cost.** A write that has queued through a stall of 2 s can be refused although the site has just come back, like a small one that arrived with it.
+
+**Test.** `those_among_them_that_need_no_other_site_commit` and the one before it, in `simulator/tests/promises/long_waits.rs`. The last of 60 writes ends after about 5 s, where it took 60.
 The test before it shows that the bound holds if none of them commits.

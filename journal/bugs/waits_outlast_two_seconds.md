@@ -1,6 +1,6 @@
 # Three kinds of statement wait for other sites for longer than 2 s
 
-**Not fixed: [a stated limit](../limits-of-the-design.md).** It costs only time: no answer is wrong, and no other statement is held up by the wait itself.
+**Open.** It costs only time: no answer is wrong, and no other statement is held up by the wait itself.
 
 **How it shows.** Beside a site that sends 380 ms late, with no `statement_timeout`: a write of 60 MB took 5.5 s, a unique index 4.5 s, and the
 last of 30 `CREATE TABLE`s that were sent at once 17.4 s. All of them succeeded. The promise is that waits for other nodes end after 2 s in all.
@@ -28,7 +28,10 @@ at the slow site itself, after another site's, took 2.0 to 2.3 s. So at that dis
 
 The run with a timeout also showed an index that overran its `statement_timeout`, which [is fixed](unique_index_overruns_timeout.md).
 
-**Test.** `tests/defects/reads/waits_outlast_two_seconds.py`, which tests the limit as it is stated.
+**Why no fix is possible for these three.** An eager peer must have a write's rows before it commits, and a link has a finite speed. A unique index needs every site's verdict between two decisions.
+For any bound there is a sound link on which that takes longer. The statement can then keep the bound only by being refused every time, which breaks the promise that it works.
 
-The simulator has since shown three more ways: [a queue of changes that all fail](failing_changes_wait_for_each_other.md), which is of the third kind, and two
+**Test.** `tests/defects/reads/waits_outlast_two_seconds.py`, which is expected to fail. `long_waits_cost_only_time.py`, beside it, shows that the results are whole and that a timeout ends each wait.
+
+The simulator has shown three more ways, which are fixed: [a queue of changes that all fail](failing_changes_wait_for_each_other.md), which is of the third kind, and two
 behind writes that keep their memory while they wait for a slow site: [a wait that starts anew](wait_for_memory_starts_anew.md), and [a write that is overtaken](write_is_overtaken_for_memory.md).

@@ -11,7 +11,7 @@ from pathlib import Path
 from common import attempt, cluster, connect, not_staged, sql, verdict
 
 WRITERS, SECONDS = 24, 0.3
-os.environ["RUST_LOG"] = "info,tidemark_core::leader::long=debug"
+os.environ["RUST_LOG"] = "info,tidemark_core::leader::commit::long=debug"
 
 with cluster("[sites]\nA = 1\n") as (folder, sites):
     a, writers, answers = connect(sites["A"]), [connect(sites["A"]) for _ in range(WRITERS)], []
