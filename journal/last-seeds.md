@@ -21,7 +21,7 @@ It loses no write and shows no wrong row.
 
 ## Checks that seem to ask for more than is promised
 
-None of these checks has been changed, so the seeds still fail.
+The first of these checks has been mended. The others have not.
 
 **"On a row that had been replaced": 950000485 and `--retire` 950017080, at `a3a61551`.** Each is the COMMIT of a retry that had asked for its lease before the other write was answered, and ran at the tick
 which that lease held. So the block began first. The check allows for that only if the request for the lease read a row that another site writes (`lease_asked_at`). But a lease stops the clock in more cases
@@ -50,39 +50,30 @@ to be installed there. So the row is probably in its log, while the check looks 
 ## The search at `3e967151`
 
 Of 66,100 new seeds, 28 failed. There were 20,200 plain ones, 9,900 with `--retire`, 6,600 each with `--reshape`, `--reshape --retire`, `--even` and `--carry`, and 3,200 each with
-`--mixed`, `--mixed --unique` and `--upgrade`. None lost a write or broke the serial order. None was traced to its cause.
+`--mixed`, `--mixed --unique` and `--upgrade`. None lost a write or broke the serial order. The seven panics among them were [the simulator's](bugs/simulator_panics_after_a_failure.md).
 
-- The four of freshness are each a COMMIT under a lease, like the two above that the check misjudges.
-- The one of ownership is a retired site's node that had just installed a snapshot.
-- The panic "batches are written in order" was printed 7 times, each among a hundred seeds whose only reported failure was a late answer. It may come of the run being cut short.
+These 14 fail on that commit's code, and pass there with the fixes.
 
-| seed | check | what it said |
-| --- | --- | --- |
-| 960038550 | Availability | An answer took 10.2 s, with a limit of 10.0. |
-| `--reshape` 960032695 | Availability | An answer took 10.3 s, with a limit of 10.0. |
-| 960016094 | Availability | An answer took 10.4 s, with a limit of 6.0. |
-| 960054352 | Availability | An answer took 17.0 s, with a limit of 16.0. |
-| 960042106 | Availability | An answer took 3.1 s, with a limit of 3.0. |
-| 960020115 | Availability | An answer took 4.1 s, with a limit of 4.0. |
-| `--even` 960029311 | Availability | An answer took 4.2 s, with a limit of 4.0. |
-| 960034222 | Availability | An answer took 4.8 s, with a limit of 3.3. |
-| `--carry` 960035625 | Availability | An answer took 5.1 s, with a limit of 4.0. |
-| 960062259 | Availability | An answer took 6.5 s, with a limit of 4.0. |
-| `--even` 960023381 | Availability | An answer took 6.9 s, with a limit of 6.8. |
-| `--retire` 960063073 | Availability | An answer took 8.6 s, with a limit of 8.0. |
-| `--even` 960037486 | Freshness | It ran on a replaced row. |
-| `--even` 960065313 | Freshness | It ran on a replaced row. |
-| `--reshape` 960048655 | Freshness | It ran on a replaced row. |
-| `--retire` 960025078 | Freshness | It ran on a replaced row. |
-| `--retire` 960030999 | Ownership | A node serves after its retirement. |
-| 960020470 | Progress | A block keeps losing. |
-| 960030466 | Progress | A block keeps losing. |
-| `--carry` 960051550 | Progress | A block keeps losing. |
-| `--mixed` 960013735 | Progress | A block keeps losing. |
-| `--mixed` 960055737 | Progress | A block keeps losing. |
-| 960014284 | Progress | A holder never catches up while its writer writes. |
-| 960020554 | Progress | A holder never catches up while its writer writes. |
-| 960026044 | Progress | A holder never catches up while its writer writes. |
-| 960058179 | Progress | A holder never catches up while its writer writes. |
-| `--even` 960051499 | Progress | A holder never catches up while its writer writes. |
-| `--carry` 960023616 | Progress | Fences are left. |
+| seeds | cause |
+| --- | --- |
+| `--even` 960037486 and 960065313, `--reshape` 960048655, `--retire` 960025078 | The check [misdated a block](bugs/check_misdates_retry_that_queued_for_group_row.md). Each had asked for its lease before the other write was answered, and the trace shows that the lease stopped the clock. The last two were in the late lane, where the check now takes a retry's lease to do so if its COMMIT ran at the same tick. |
+| `--retire` 960030999 | The check looked [between two fetches of a snapshot](bugs/retirement_check_misses_pause_between_snapshots.md). |
+| 960016094, 960034222, 960042106, 960062259, `--carry` 960035625 | [An answer waited for the log after a snapshot](bugs/answer_waits_for_log_after_snapshot.md). |
+| 960020470, 960030466, `--mixed` 960055737 | [A table changed lane](bugs/change_of_lanes_ends_last_lease.md) under a last try. |
+| `--carry` 960051550 | [The late lane started](bugs/last_try_gets_no_lease_as_late_lane_starts.md) under a last try. |
+
+These 14 are not settled. Each costs only time.
+
+| seeds | what is known |
+| --- | --- |
+| 960038550, 960054352, `--reshape` 960032695, `--retire` 960063073 | Each is a change of the schema that ends up to 1 s past its limit. They may be [changes that gave each other time](bugs/failing_changes_wait_for_each_other.md), but were not run with that fix. |
+| 960020115, `--even` 960029311 | A write commits after about 2.5 s, its leader dies, and the answer comes 0.15 s past the limit, after an election. |
+| `--even` 960023381 | A long write ends 0.1 s past its limit. |
+| 960014284, 960020554, 960026044, 960058179, `--even` 960051499 | A holder never catches up. All have entries of 300 bytes, packets of 200 and a backlog of 8,000. In 960026044 the holder takes ten chunks of a reseed, and the rest are sent again after 0.9 s. A real node's backlog is 2 MB or more. |
+| `--mixed` 960013735 | A last try's COMMIT waits for the clock to reach the time at which that try began, which ends its lease. The likely source is `Currency::blocker`. |
+| `--carry` 960023616 | After a minute a standing fence starts 8 ms in the past, where the check allows none. |
+
+## How far the checks trust a loss
+
+What had ended before a site was given up is replayed on the whole history, with that site's reads and the writes that it will lose (`check_before_loss`).
+For what came later, the checks still take the store's word that a copy is in mid-reseed. The check of standbys still leaves out deletions, large updates and DDL.

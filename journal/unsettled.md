@@ -6,7 +6,7 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.
 - **With `outages = "carry"`, a block lost three times with no fault** (`simulate --carry --seed 1766` near `de9fcf27`). The later fix of the last try's fence may be its cure.
 - **The simulator seals a busy site's entries 2 ms apart, and real nodes 4 ms.** It should draw both.
-- **Four of 15,000 seeds at `7c3033ae` fail in ways that are not mended.** Two seem to be the checks' own errors:
+- **Four of 15,000 seeds at `7c3033ae` failed, and have not been run again.** Two seem to be the checks' own errors, and those checks have been changed:
   - `--carry` 910010114, "committed after its eager peer was cut off". The peer had been suspended. The check asks the answering node, whose store had been set aside by then.
   - `--reshape --retire` 910014349, a feed. A standby's copy was being dropped when its port was lost, and the heir kept the feed of a row that had been deleted before that copy was filled.
     Its versions agree with that feed. The model counts such writes for holders only, and not for a leftover.

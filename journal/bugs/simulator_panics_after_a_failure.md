@@ -9,4 +9,6 @@ A failure during the recovery is followed by 2 s more of the run. The node then 
 
 **Wrong guess.** That a poll's remaining outputs were dropped. With those carried out, all seven seeds still panicked.
 
+**Test.** Those seven seeds no longer panic on that commit's code with the fixes, and five of them still have their late answer.
+
 **Cost.** None. The store is unchanged.
