@@ -31,15 +31,16 @@
 //! meanwhile. One that had the site to itself keeps the site.
 
 mod memory_queue;
+mod standing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Position, Stop, Workload};
 
-use self::memory_queue::{Lack, Standing};
+use self::standing::{Lack, Standing};
 use super::key_hold::KeyHold;
 use super::last_run::LastRun;
 use super::transaction::Transaction;
@@ -76,6 +77,8 @@ pub(in crate::leader) struct LongRuns {
     context: Arc<Context>,
     term: Term,
     transactions: BTreeMap<TransactionId, Long>,
+    /// Those of them whose latest run found the pool of memory full.
+    turned_away: BTreeSet<TransactionId>,
     /// The runs that have a thread. Each role has one spare place at most, but for a rerun with the site.
     running: Vec<Running>,
     /// The transaction that has the site to itself.
@@ -215,6 +218,7 @@ impl LongRuns {
             context,
             term,
             transactions: BTreeMap::new(),
+            turned_away: BTreeSet::new(),
             running: Vec::new(),
             alone: None,
             alone_from: Moment(0),
@@ -304,6 +308,7 @@ impl LongRuns {
 
     pub fn forget(&mut self, id: TransactionId) {
         if let Some(long) = self.transactions.remove(&id) {
+            self.turned_away.remove(&id);
             long.is_cancelled.store(true, Ordering::Relaxed);
             if self.alone.take_if(|alone| *alone == id).is_some() {
                 self.alone_staging = None;
@@ -544,6 +549,11 @@ impl LongRuns {
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
         let lack = if long.memory.gives_way { Lack::GaveWay } else { Lack::PoolWasFull };
         long.memory.lack = is_crowded_out.then_some((lack, now));
+        if is_crowded_out && lack == Lack::PoolWasFull {
+            self.turned_away.insert(id);
+        } else {
+            self.turned_away.remove(&id);
+        }
         long.time_spent += took;
         long.is_lengthy |= took > BRIEF_RUN_MAX;
         long.computes |= long.is_lengthy || ran.spent > ORDINARY_UNITS_MAX;

@@ -8,53 +8,12 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, SiteId, Workload};
-use tidemark_wire::promises::Sites;
+use tidemark_base::{Moment, Workload};
 
+use super::standing::{Awaited, Lack, Standing};
 use super::{Long, LongRuns, Stage};
-use crate::leader::commit::transaction::{State, Transaction};
 use crate::leader::commit::transactions::Transactions;
-use crate::leader::commit::waiting::{Blocker, TransactionId};
-
-/// One transaction's part in the queue.
-#[derive(Default)]
-pub(super) struct Standing {
-    /// Why its latest run got no memory, and when that ended.
-    pub lack: Option<(Lack, Moment)>,
-    /// Whether its latest run was to leave the memory to an older transaction.
-    pub gives_way: bool,
-    /// What it last waited for while it had memory, from when and until when.
-    wait: Option<(Awaited, Moment, Moment)>,
-    /// The waits in vain that it has queued behind: for how long in all, and until when.
-    sat_through: Vec<(Awaited, Duration, Moment)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lack {
-    PoolWasFull,
-    GaveWay,
-}
-
-#[derive(Clone, PartialEq, Eq)]
-enum Awaited {
-    Copy(SiteId),
-    Grants(Sites),
-    Catalog(SiteId),
-    Clock(Lane),
-}
-
-impl Awaited {
-    fn by(it: &Transaction) -> Option<Self> {
-        let State::Waiting(blocker) = it.state() else { return None };
-        match *blocker {
-            Blocker::Grants(_) | Blocker::Ping => Some(Self::Grants(it.peers.clone())),
-            Blocker::CatalogFence(site, _) => Some(Self::Catalog(site)),
-            _ if let Some(limit) = it.limit => Some(Self::Copy(limit.writer)),
-            Blocker::Clock(_) | Blocker::LateClock(_) => Some(Self::Clock(it.lane)),
-            _ => None,
-        }
-    }
-}
+use crate::leader::commit::waiting::TransactionId;
 
 impl LongRuns {
     /// Whether the transaction must leave the memory to an older one.
@@ -78,7 +37,8 @@ impl LongRuns {
             self.transactions.values().any(has_memory)
                 || self.context.memory_of(sender, Workload::Write).is_mostly_free()
         };
-        self.transactions.range(..id).any(|(_, long)| is_of_role(long) && is_next(long)) && is_of_use()
+        let mut older = self.turned_away.range(..id).map(|older| &self.transactions[older]);
+        older.any(|long| is_of_role(long) && is_next(long)) && is_of_use()
     }
 
     /// Notes what each is waiting for, and takes from its time what it has already spent behind the same wait.
