@@ -68,11 +68,14 @@ impl Simulation {
         self.suspended_at(node).contains(&name) || self.history.committed_without.contains(&(id, name))
     }
 
-    /// By name. None counts unless the run allows suspensions.
+    /// By name. None counts unless the run allows suspensions. For a node that has set its store aside, the member that has applied most speaks.
     pub(crate) fn suspended_at(&self, node: NodeId) -> Vec<String> {
         let is_allowed =
             self.is_suspension_asked || self.mix.plans().any(|plan| plan.settings.outages == OutagePolicy::Carry);
-        is_allowed.then(|| self.status(node)).flatten().map(|status| status.outages.suspended).unwrap_or_default()
+        let furthest =
+            || self.placement().nodes(node.site).filter_map(|it| self.status(it)).max_by_key(|it| it.applied);
+        let status = || self.status(node).filter(|it| it.applied > 0).or_else(furthest);
+        is_allowed.then(status).flatten().map(|status| status.outages.suspended).unwrap_or_default()
     }
 
     /// By how much the last ping that `peer` has answered took longer than usual. A cut may be noticed that much later.
@@ -182,8 +185,7 @@ impl Simulation {
         if took > limit && timeout.is_none() && (computes || self.history.long.contains(&program.id)) {
             limit += self.time_for_long_runs(submission);
         }
-        let is_staged = timeout.is_none() && took <= self.mix.staged_wait;
-        let is_excused = is_staged || self.had_to_wait_for_slow_node(*node, *began);
+        let is_excused = self.had_to_wait_for_slow_node(*node, *began);
         // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving, or those
         // that have the memory are themselves queued behind long runs.
         let is_in_moving_queue = || {
