@@ -8,8 +8,8 @@ use anyhow::ensure;
 
 use super::batches::{Row, Rows};
 use super::binary::unescape;
-use super::dialect::{Decimal, Dialect, EmptyQuotes, Format, Lines, Options};
-use super::layout::{HeaderNames, Layout, Owner, Target, is_number, listed};
+use super::dialect::{DELIMITERS, Decimal, Dialect, EmptyQuotes, Format, Lines, Options};
+use super::layout::{Column, HeaderNames, Layout, Owner, Target, is_number, listed};
 use super::records::{BYTE_ORDER_MARK, Line, is_blank, shown, unquoted};
 use crate::output::say;
 
@@ -21,6 +21,8 @@ pub struct Source {
     head: Vec<u8>,
     dialect: Dialect,
     pub layout: Layout,
+    /// The owner column, if the file lacks it. It is then sent last, with the value of `--owner-field`.
+    added_owner: Option<Column>,
     /// None if its user has said that there is no header.
     header_names: Option<HeaderNames>,
     options: Options,
@@ -47,7 +49,13 @@ impl Source {
         let dialect = Dialect::of(path, &head, &options, &target)?;
         let layout = Layout::of(&head, &dialect, &options, &target)?;
         let header_names = (!options.no_header).then(|| HeaderNames::of(layout.header.as_ref(), &target));
-        Ok(Self { head, dialect, layout, header_names, options, target })
+        let added_owner = match &target.owner {
+            Owner::NamedIn(name) if layout.field_of(name).is_none() => {
+                Some(Column { name: name.clone(), ..Column::default() })
+            }
+            _ => None,
+        };
+        Ok(Self { head, dialect, layout, added_owner, header_names, options, target })
     }
 
     /// How much [`Self::open`] has read.
@@ -57,16 +65,20 @@ impl Source {
 
     /// The COPY that takes its rows. `table` is a name, and `as_given` is that with any list of columns that the command has.
     pub fn statement(&self, table: &str, as_given: &str) -> String {
-        let by_header =
-            self.layout.header.as_ref().map(|_| format!("{table} ({})", listed(self.layout.columns.iter().flatten())));
+        let columns = self.layout.columns.iter().flatten().chain(&self.added_owner);
+        let own_list = (self.layout.header.is_some() || self.added_owner.is_some())
+            .then(|| format!("{table} ({})", listed(columns)));
         let format = if self.dialect.format == Format::Text { "text" } else { "csv" };
-        format!("COPY {} FROM STDIN WITH (FORMAT {format})", by_header.as_deref().unwrap_or(as_given))
+        format!("COPY {} FROM STDIN WITH (FORMAT {format})", own_list.as_deref().unwrap_or(as_given))
     }
 
     /// What its user may not expect.
     pub fn remarks(&self) -> Vec<String> {
         let header = self.layout.header.as_ref().filter(|header| header.number > 1 || !self.options.header);
-        let missing = listed(self.target.columns.iter().filter(|column| self.layout.field_of(&column.name).is_none()));
+        let is_sent = |name: &str| {
+            self.layout.field_of(name).is_some() || self.added_owner.as_ref().is_some_and(|it| it.name == name)
+        };
+        let missing = listed(self.target.columns.iter().filter(|column| !is_sent(&column.name)));
         let missing = (!missing.is_empty())
             .then(|| format!("These columns are not in the file, and get their defaults: {missing}."));
         header
@@ -209,7 +221,7 @@ impl SourceRows<'_> {
         let Source { layout, dialect, .. } = self.source;
         // To COPY, an empty line is a row of one empty string.
         let keeps_blanks = dialect.format == Format::Text && layout.columns.len() == 1;
-        let (mut end_marker, mut is_in_script) = (None, false);
+        let (mut end_marker, mut first_below, mut is_in_script) = (None, None, false);
         while self.lines.read(&mut self.line)? {
             let line = &self.line;
             if layout.header.as_ref().is_some_and(|it| line.number <= it.number) {
@@ -231,14 +243,23 @@ impl SourceRows<'_> {
             }
             is_in_script |= end_marker.is_some() && is_script(line);
             match end_marker {
-                // What pg_dump writes there is SQL, or a command for psql. A line with no delimiter is a footer.
-                Some(end) => ensure!(
-                    line.cells.len() < layout.columns.len() && (is_in_script || line.cells.len() == 1),
-                    "line {end}: \\. ends the data, but rows follow it"
-                ),
+                // What pg_dump writes there is SQL, or a command for psql. A footer is one line, with no delimiter of any kind.
+                Some(end) => {
+                    let is_footer = first_below.is_none()
+                        && line.cells.len() == 1
+                        && !line.text.iter().any(|byte| DELIMITERS.contains(byte));
+                    ensure!(
+                        line.cells.len() < layout.columns.len() && (is_in_script || is_footer),
+                        "line {end}: \\. ends the data, but rows follow it"
+                    );
+                    first_below.get_or_insert(line.number);
+                }
                 None if line.cells().eq([b"\\."]) => end_marker = Some(line.number),
                 None => return Ok(true),
             }
+        }
+        if let Some(first) = first_below.filter(|_| !self.is_quiet) {
+            say!("The text below \\. was skipped, from line {first} on.");
         }
         if let Some((first, count)) = self.skipped.take().filter(|_| !self.is_quiet) {
             say!("Lines whose fields are all empty were skipped: {count}, from line {first} on.");
@@ -281,12 +302,16 @@ impl Rows for SourceRows<'_> {
             }
             data.push(if is_text { b'\t' } else { b',' });
         }
-        data.pop();
-        data.push(b'\n');
         let owner = match &source.layout.owner {
             Owner::NamedIn(field) => unquoted(cell(*field)),
             Owner::Home(home) => home.as_bytes(),
         };
+        if source.added_owner.is_some() {
+            data.extend_from_slice(owner);
+        } else {
+            data.pop();
+        }
+        data.push(b'\n');
         Ok(Some(Row { line: number, owner, data }))
     }
 }
