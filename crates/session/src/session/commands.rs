@@ -229,6 +229,8 @@ impl<H: Host> Session<H> {
             {
                 Err(tidemark_sql::setting::only_for_administrators(name))
             }
+            // Neither can be set, so there is nothing to undo.
+            "role" | "session_authorization" if value.is_none() => Ok(()),
             // It could name no transaction at all, and the client would think itself safe.
             "tidemark.request_id" if local && self.block.transaction.is_some() => {
                 let message = "SET LOCAL tidemark.request_id must be called before any query";

@@ -10,6 +10,8 @@ const DROPPED_PREFIX: &str = "........pg.dropped.";
 
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
+/// Those that every table has in PostgreSQL.
+pub const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 /// The internal columns: the owner in a table that has a home, and the key of a table that has no primary key.
 pub const HOME_COLUMN: &str = "tidemark.home";
 pub const ROW_ID_COLUMN: &str = "tidemark.row";
@@ -343,6 +345,11 @@ impl Table {
     /// Whether a column is visible, or is an internal one that the key has.
     pub fn is_in_use(&self, column: usize) -> bool {
         !self.columns[column].is_hidden || self.key.contains(&column)
+    }
+
+    /// Whether a column only keeps the place of one that was dropped.
+    pub fn has_lost(&self, column: usize) -> bool {
+        self.columns.get(column).is_some_and(TableColumn::is_dropped) && !self.is_in_use(column)
     }
 
     pub fn is_home_column(&self, column: usize) -> bool {

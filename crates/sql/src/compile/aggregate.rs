@@ -106,6 +106,15 @@ impl Compiler<'_> {
                 }
             }
         }
+        // A column of `USING` is fixed by those that it is made from.
+        for (slot, sides) in self.merged_columns.clone() {
+            let grouped = &mut self.scope().grouped_columns;
+            if !grouped.contains(&slot) && !sides.is_empty() && sides.iter().all(|side| grouped.contains(side)) {
+                grouped.push(slot);
+                self.references.push(slot);
+                keys.push((Expr::Slot(slot), slot));
+            }
+        }
         Ok(keys)
     }
 

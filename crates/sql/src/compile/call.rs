@@ -61,6 +61,12 @@ impl Compiler<'_> {
         }
     }
 
+    /// The arguments that a function is given. JDBC sends each OUT parameter as one of type void, which PostgreSQL leaves out.
+    pub fn passed<'tree>(&self, written: &'tree [Written]) -> Vec<&'tree Written> {
+        let is_void = |index: usize| matches!(self.parameters.get(index), Some((_, Type::Void)));
+        written.iter().filter(|it| !matches!(it, Written::Parameter(index) if is_void(*index))).collect()
+    }
+
     /// Users' functions compete with the built-in ones of their name on equal terms.
     pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Result<Resolved> {
         let mut functions = self.catalog.functions_written_as(name)?;

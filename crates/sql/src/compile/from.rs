@@ -97,7 +97,7 @@ impl Compiler<'_> {
                 (Source::Table(self.scan(table, relation.first)), relation)
             }
             tree::Source::Function { name, arguments, ordinality } => {
-                let arguments = self.exprs(arguments)?;
+                let arguments = self.exprs(self.passed(arguments))?;
                 // A consumer that goes by `seq` may rely on what `*` stands for.
                 let unlisted = (is_ours(name, "changes") && !has_feed_cursor(&arguments)).then_some(CHANGES.len() - 1);
                 let (generator, arguments, mut columns) =

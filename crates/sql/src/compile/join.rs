@@ -225,9 +225,14 @@ impl Compiler<'_> {
     fn computed_columns(&mut self, computed: Computed, names: &mut Names) -> Joined {
         let (exprs, columns): (Vec<_>, Vec<_>) = computed.into_iter().unzip();
         let mut reads = std::collections::BTreeSet::new();
-        exprs.iter().for_each(|expr| expr.add_slots_read(&mut reads));
-        self.references.extend(&reads);
         let relation = self.relation("", columns);
+        for (expr, slot) in exprs.iter().zip(relation.slots()) {
+            let mut sides = std::collections::BTreeSet::new();
+            expr.add_slots_read(&mut sides);
+            self.merged_columns.push((slot, sides.iter().copied().collect()));
+            reads.append(&mut sides);
+        }
+        self.references.extend(&reads);
         let leaf = self.outlines.merged(&exprs, relation.slots());
         let leaf = Some(self.outlines.keep(leaf));
         let (source, reads) = (Source::Values(vec![exprs]), Vec::from_iter(reads));

@@ -120,6 +120,10 @@ struct Compiler<'run> {
     nullable_rows: Vec<(Slot, Option<Slot>)>,
     /// The first slot of each row of a table or a view whose columns have aliases, and the names that those hide.
     aliased_rows: Vec<(Slot, Vec<String>)>,
+    /// The first slot of each row of a view, and the places and names of the columns that are newer than the view which reads it.
+    view_rows: Vec<(Slot, Vec<(usize, String)>)>,
+    /// Each column that `USING` computes, and the slots that it is made from.
+    merged_columns: Vec<(Slot, Vec<Slot>)>,
     /// The slots of the system tables' columns that PostgreSQL computes at each fetch.
     computed_columns: Vec<(Slot, system::Computed)>,
     /// Every table in a `FROM` so far, with the first slot of its row.
@@ -261,6 +265,8 @@ impl<'run> Compiler<'run> {
             references: vec![],
             nullable_rows: vec![],
             aliased_rows: vec![],
+            view_rows: vec![],
+            merged_columns: vec![],
             computed_columns: vec![],
             tables_read: vec![],
             table_names: BTreeSet::new(),

@@ -22,6 +22,8 @@ impl Compiler<'_> {
         if name == "coalesce" {
             return Ok((name, self.alternatives(written)?));
         }
+        let is_special_form = matches!(name, "greatest" | "least" | "nullif");
+        let written = if is_special_form { written.iter().collect() } else { self.passed(written) };
         if !name.contains("json") || !is_builtin_schema(&call.name) || !TAKE_ROWS.split(' ').any(|known| known == name)
         {
             return Ok((name, self.exprs(written)?));
@@ -59,17 +61,17 @@ impl Compiler<'_> {
                 // Aliases do not rename the fields of a row's type.
                 let names = self.aliased_rows.iter().filter(|row| row.0 == *first).flat_map(|row| &row.1);
                 columns.iter_mut().zip(names).for_each(|((alias, _), name)| alias.clone_from(name));
-                let (nullable, is_table) =
-                    (self.nullable_rows.iter().find(|row| row.0 == *first).copied(), table.is_some());
+                let nullable = self.nullable_rows.iter().find(|row| row.0 == *first).copied();
+                let is_named = table.is_some() || self.view_rows.iter().any(|row| row.0 == *first);
                 let row = |compiler: &mut Self| {
                     let fields: Vec<_> =
                         columns.into_iter().map(|(name, path)| (name, compiler.column(path))).collect();
                     let values = Vec::from_iter(fields.iter().map(|(_, field)| field.expr.clone()));
                     compiler.object(fields).map(|object| (object, values))
                 };
-                // A table's row is whatever its columns are now.
+                // The row of a table or a view is whatever its columns are now.
                 [level, place].into_iter().for_each(|at| self.bind(|| Binding::Place(at)));
-                let (object, values) = if is_table { self.unbound(row) } else { row(self) }?;
+                let (object, values) = if is_named { self.unbound(row) } else { row(self) }?;
                 // A row that an outer join did not find is NULL, unlike a row of NULLs.
                 let signs = match nullable {
                     None => return Ok(Some(object)),

@@ -9,14 +9,11 @@ use super::sets::{Sets, is_field};
 use super::window::WindowScope;
 use super::{Binding, Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Table, VERSION, own_name, split_name};
+use crate::catalog::{SYSTEM_COLUMNS, Table, VERSION, own_name, split_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, syntax_error};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{self, Name};
 use crate::system::Computed;
-
-/// Those that every table has in PostgreSQL.
-const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
 /// One level of query.
 pub struct Scope {
@@ -201,6 +198,7 @@ impl Compiler<'_> {
             let mut paths = relations.flat_map(|(at, relation)| {
                 let matching = relation.columns.iter().enumerate().filter(|&(index, column)| {
                     column.name == name.name
+                        && !relation.table.as_ref().is_some_and(|table| table.has_lost(index))
                         && (with_unlisted || relation.unlisted != Some(index))
                         && (name.qualifier.is_some() || !scope.merged.contains(&(relation.first + index)))
                 });
@@ -245,9 +243,17 @@ impl Compiler<'_> {
         typed
     }
 
-    /// The columns that a table in a view's query has gained since the view was made. Its whole row has them too.
+    /// The columns that a table or a view in a view's query has gained since the view was made. Its whole row has them too.
     pub fn later_columns(&mut self, level: usize, relation: usize) -> Result<Vec<(String, ColumnPath)>> {
-        let name = self.scopes[level].relations[relation].table.as_ref().map(|table| &table.name);
+        let Relation { first, columns, table, .. } = &self.scopes[level].relations[relation];
+        if table.is_none() {
+            let later =
+                self.view_rows.iter().filter(|row| row.0 == *first && !columns.is_empty()).flat_map(|row| &row.1);
+            return Ok(later
+                .map(|(column, name)| (name.clone(), ColumnPath { level, relation, column: *column }))
+                .collect());
+        }
+        let name = table.as_ref().map(|table| &table.name);
         let Some((name, width)) = self.view_widths.iter().find(|(other, _)| Some(other) == name) else {
             return Ok(vec![]);
         };

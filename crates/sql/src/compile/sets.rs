@@ -141,7 +141,7 @@ impl Compiler<'_> {
         }
         let used_beside = std::mem::take(&mut sets.levels_used);
         let volatile_calls = self.volatile_calls;
-        let arguments = self.exprs(&call.arguments)?;
+        let arguments = self.exprs(self.passed(&call.arguments))?;
         let (mut generator, arguments, columns) = self.generator(&call.name, &call.name.name, arguments)?;
         if let Generator::Routine { is_listed, .. } = &mut generator {
             *is_listed = true;

@@ -44,16 +44,18 @@ impl Compiler<'_> {
             let schema = from.alias.is_none().then(|| split_name(&candidate).0.to_owned());
             if let Some(mut view) = self.catalog.view(&candidate)? {
                 self.bind(|| Binding::Relation(view.serial));
-                if let Some(&(_, width)) = self.view_widths.iter().find(|(name, _)| *name == view.name) {
-                    view.columns.truncate(width);
-                }
                 let outside = Outside { takes_keys: self.keys.are_wanted, ..Outside::default() };
                 let (mut select, _) = self.unbound(|compiler| compiler.view_query(&view, &outside))?;
-                // It may have gained columns since the view that reads it was made.
+                // It may have gained columns since the view that reads it was made. Only its whole row shows those.
+                let width =
+                    self.view_widths.iter().find(|(name, _)| *name == view.name).map_or(view.columns.len(), |it| it.1);
+                let later = view.columns.iter_mut().enumerate().skip(width);
+                let later = later.map(|(at, column)| (at, std::mem::take(&mut column.name))).collect();
                 select.width = view.columns.len();
                 select.hides_rows = super::planner::hides_rows(&select);
                 self.outlines.note_view(&select);
                 let (source, relation) = self.subquery_source(&name.name, select, view.columns);
+                self.view_rows.push((relation.first, later));
                 return Ok(Some((source, Relation { schema, ..relation })));
             }
             if let Some(sequence) = self.catalog.sequence(&candidate)? {

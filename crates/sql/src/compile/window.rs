@@ -185,6 +185,7 @@ impl Compiler<'_> {
             }
             _ => {
                 let aggregate = resolve_aggregate(name, &types)?;
+                self.note_shown(&aggregate.arguments, aggregate.result);
                 let (wanted, of) = (aggregate.arguments.clone(), aggregate.result);
                 (WindowFunction::Aggregate(aggregate), wanted, of)
             }

@@ -406,7 +406,7 @@ impl Compiler<'_> {
 }
 
 pub fn writable_column(table: &Table, name: &str) -> Checked<usize> {
-    table.column(name).ok_or_else(|| match name {
+    table.column(name).filter(|&at| !table.has_lost(at)).ok_or_else(|| match name {
         VERSION => unsupported(format!("assigning to {VERSION}"), "Each change to a row raises it by one."),
         _ => {
             fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" of relation \"{}\" does not exist", table.name))

@@ -48,7 +48,7 @@ pub fn relation(old: &str, new: &str, catalog: &mut Catalog) -> Result {
 
 pub fn column(mut table: Table, old: &str, new: &str, catalog: &mut Catalog) -> Result {
     let (at, name) = (column::find(&table, old)?, table.name.clone());
-    check_column_name(new)?;
+    check_column_name(new, catalog)?;
     if table.column(new).is_some() {
         let message = format!("column \"{new}\" of relation \"{name}\" already exists");
         return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());

@@ -7,7 +7,7 @@ use tidemark_value::Type;
 
 use super::ownership::{Ownership, arrange_key};
 use super::{Statement, foreign_key, index, made_up_name, sequence, texts};
-use crate::catalog::{Catalog, Check, Table, TableColumn, VERSION, own_name, resolve_type};
+use crate::catalog::{Catalog, Check, SYSTEM_COLUMNS, Table, TableColumn, VERSION, own_name, resolve_type};
 use crate::compile::{Setting, check_table};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::{ColumnDefinition, CreateTable};
@@ -67,7 +67,7 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
 
 /// Appends a column to the definition, and makes its sequence if it has one.
 pub fn add_column(table: &mut Table, written: &ColumnDefinition, catalog: &mut Catalog) -> Result {
-    check_column_name(&written.name)?;
+    check_column_name(&written.name, catalog)?;
     if table.column(&written.name).is_some() {
         let message = format!("column \"{}\" specified more than once", written.name);
         return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
@@ -87,8 +87,10 @@ pub fn is_null(source: &str) -> bool {
     source.eq_ignore_ascii_case("null")
 }
 
-pub fn check_column_name(name: &str) -> Checked<()> {
-    if name == VERSION || TableColumn::is_internal_name(name) {
+pub fn check_column_name(name: &str, catalog: &Catalog) -> Checked<()> {
+    // An earlier release allowed PostgreSQL's names, so a backup may have them.
+    if SYSTEM_COLUMNS.contains(&name) && !catalog.is_restoring || name == VERSION || TableColumn::is_internal_name(name)
+    {
         let message = format!("column name \"{name}\" conflicts with a system column name");
         return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
     }

@@ -326,7 +326,7 @@ fn create_table(table: &Table) -> String {
 }
 
 /// `ALTER TABLE` takes any expression as a default, but `CREATE TABLE` needs brackets around some.
-fn column_default(source: &str) -> String {
+pub(crate) fn column_default(source: &str) -> String {
     let is_whole = match parse_statement(&format!("CREATE TABLE t (c text DEFAULT {source})")) {
         Ok(Statement::Schema(Schema::CreateTable(table))) => {
             table.columns.first().is_some_and(|column| column.default.as_deref() == Some(source))

@@ -39,16 +39,20 @@ impl Machine<'_> {
             among = sites.filter_map(|site| sequence.undrawn(site, None).first().copied()).collect();
         }
         let mut reached = Vec::from_iter(sequence.floor.is_called.then_some(sequence.floor));
-        // A row that only this site writes got its default here, unless it has come from a site that has retired.
+        // A row that only this site writes got its default here, unless it has come from a site that has retired, or by way of a group.
         let placement = self.access.placement();
         let (own_rows, others_rows): (Vec<_>, Vec<_>) =
             placement.owners().partition(|&it| placement.writers(it) == [here]);
-        let retired = (0..placement.spec().ids.next_site().0).map(SiteId).filter(|&site| placement.is_retired(site));
+        let sites = (0..placement.spec().ids.next_site().0).map(SiteId);
+        let retired = sites.clone().filter(|&site| placement.is_retired(site));
         let inherited = Vec::from_iter(retired.flat_map(|site| sequence.blocks_of(site)));
+        let of_any_site = Vec::from_iter(sites.flat_map(|site| sequence.blocks_of(site)));
+        let is_in_group = others_rows.iter().any(|&owner| placement.writers(owner).contains(&here));
         for (table, at) in columns {
+            let brought_here = if is_in_group && table.home.is_none() { &of_any_site } else { &inherited };
             let id = id_as_number(&table.columns[at]);
             let furthest = format!("{}({id})::int8", if sequence.increment > 0 { "max" } else { "min" });
-            for (owners, blocks) in [(&others_rows, &among), (&own_rows, &inherited)] {
+            for (owners, blocks) in [(&others_rows, &among), (&own_rows, brought_here)] {
                 let [drawn, likely, own] = [blocks, &among, &own_blocks].map(|blocks| within(&id, blocks));
                 let condition = format!("({drawn}) AND ({likely}) AND NOT ({own})");
                 let value = self.over_dumped_rows(table, owners, &furthest, &condition)?.as_int();

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Change, Changes, Fragment, Operation, Position};
-use tidemark_value::{SqlError, Value, json};
+use tidemark_base::{Change, Changes, Format, Fragment, Operation, Position};
+use tidemark_value::{CastContext, SqlError, Value, json, key};
 
 use super::generator::Offer;
 use super::{Held, Machine};
@@ -192,6 +192,12 @@ impl<'run> Machine<'run> {
             Operation::Delete => ("delete", true),
         };
         table.decode_key(&change.key, self.access.placement(), &mut row)?;
+        // A stored key lacks its padding and its scale. All nodes spell it alike, so those are put back only from format 11 on.
+        for &at in table.key.iter().filter(|&&at| !key::round_trips(table.columns[at].of)) {
+            if self.access.format() >= Format::ELEVEN {
+                row[at] = table.columns[at].modifier.apply(row[at].clone(), CastContext::Assignment)?;
+            }
+        }
         // The key is made first, so that it reads the same for a delete, which has no stored columns.
         let object = |row: &[Value], columns: &mut dyn Iterator<Item = usize>| {
             let field = |index: usize| (table.columns[index].name.as_str(), &row[index]);

@@ -7,6 +7,7 @@
 //! transactions that read what the other writes. A deferred check is tried at once all the same. If it passes, only a later
 //! write can break it, and that makes its own check. If not, it waits in the transaction's scratch until COMMIT.
 //! For the same reason, a statement that has many notes checks its further children as it goes, and notes only those that fail.
+//! It does not if it may write their parents too, since an action would then mend a child whose check should fail first.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashSet, VecDeque};
@@ -50,6 +51,8 @@ pub struct KeyChanges<'run> {
     found_for: Vec<(Arc<Reference>, usize)>,
     /// Once a parent has been written, nothing is taken to be found still.
     has_written_parent: bool,
+    /// The keys whose parents a statement may yet write.
+    unsteady: Vec<Arc<Reference>>,
 }
 
 impl<'run> KeyChanges<'run> {
@@ -60,7 +63,21 @@ impl<'run> KeyChanges<'run> {
             found: None,
             found_for: Vec::new(),
             has_written_parent: false,
+            unsteady: Vec::new(),
         }
+    }
+
+    /// Says that `write` is part of the statement, before that notes its children.
+    pub fn expect(&mut self, write: &Write) {
+        for reference in write.references.iter().flat_map(|references| &references.inbound) {
+            if self.is_steady(reference) {
+                self.unsteady.push(reference.clone());
+            }
+        }
+    }
+
+    fn is_steady(&self, reference: &Reference) -> bool {
+        !self.unsteady.iter().any(|it| it.child.id == reference.child.id && it.key.name == reference.key.name)
     }
 }
 
@@ -129,6 +146,7 @@ impl<'run> Machine<'run> {
             self.try_kept_keys(write, old_key, Some((old_row, key)))?;
         }
         let Some(references) = &write.references else { return Ok(()) };
+        self.key_changes.expect(write);
         let has_invalid_key = references.outbound.iter().any(|it| !it.key.is_valid);
         let earlier = old.filter(|_| has_invalid_key).map_or(Earlier::Committed, |(key, _)| self.earlier(write, key));
         let changes = key_changes(references, old, Some((key, self.row(write))), earlier)?;
@@ -168,7 +186,7 @@ impl<'run> Machine<'run> {
                     self.check_child(&change.reference, change.owner, change.values)?;
                     continue;
                 }
-                if self.has_parent_already(&change)? {
+                if self.key_changes.is_steady(&change.reference) && self.has_parent_already(&change)? {
                     continue;
                 }
             }
@@ -480,8 +498,11 @@ fn key_changes(
             changes.push(KeyChange { reference: reference.clone(), owner: owner_of(old), values, kind });
         }
     }
-    // As in PostgreSQL, a row is excused from a NOT VALID key only until its transaction has written it.
-    let is_excused = |it: &Reference| it.key.is_valid || earlier == Earlier::Committed;
+    // As in PostgreSQL, a row is excused from a NOT VALID key only until its transaction has written it, and never from MATCH FULL.
+    let has_null = |it: &Reference| new.is_some_and(|new| it.key.columns.iter().any(|&column| new.1[column].is_null()));
+    let is_excused = |it: &Reference| {
+        it.key.is_valid || earlier == Earlier::Committed && !(it.key.rules.matches_fully && has_null(it))
+    };
     for reference in references.outbound.iter().filter(|it| !(is_kept(&it.key.columns, Value::eq) && is_excused(it))) {
         let Some(new) = new else { break };
         let values = reference.child_values(new.1)?;

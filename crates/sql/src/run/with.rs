@@ -61,6 +61,11 @@ impl<'run> Machine<'run> {
         self.access.check_may_write()?;
         statement.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         self.settle_owners(&statement.reaches)?;
+        for part in statement.writes.iter().map(|stored| &stored.statement).chain([&statement.main]) {
+            if let Data::Write(write) = part {
+                self.key_changes.expect(write);
+            }
+        }
         let count = self.data_unchecked(&statement.main, wanted, sink)?;
         for write in statement.writes.iter().rev() {
             self.store(write)?;

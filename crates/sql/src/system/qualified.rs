@@ -8,6 +8,7 @@ use std::sync::Arc;
 use crate::catalog::{Catalog, Function, Table, View, quoted};
 use crate::compile::{Setting, compile_view, meaning};
 use crate::ddl::{LOCAL_SITE, pin};
+use crate::dump::column_default;
 use crate::error::{Error, Result};
 use crate::syntax::{Word, words};
 
@@ -24,6 +25,7 @@ pub fn table(table: &mut Arc<Table>, catalog: &mut Catalog) -> Result {
     columns.iter_mut().for_each(|column| drop(column.default.take_if(|source| source == LOCAL_SITE)));
     for source in columns.iter_mut().filter_map(|column| column.default.as_mut()) {
         text(source, &Setting::Value, search_path.as_deref(), catalog)?;
+        *source = column_default(source);
     }
     checks.iter_mut().try_for_each(|check| text(&mut check.source, &row, search_path.as_deref(), catalog))
 }
