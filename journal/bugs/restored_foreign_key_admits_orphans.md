@@ -7,7 +7,7 @@ not be made and stopped the restore.
 copies.
 
 **Fix.** The backup has those pairs, and the restore adds them with `tidemark.restore_crossings`. For an older backup it finds
-them in the rows (`backup/a4fe59d/crossings.rs`). A restored key between two homes needs no copy.
+them in the rows (`backup/crossings.rs`). A restored key between two homes needs no copy.
 
 **Test.** `tests/defects/backups/restored_foreign_key_admits_orphans.py`;
 `an_older_backups_foreign_keys_protect_the_parents_that_other_owners_refer_to` in `crates/tidemark/tests/backup/exactness.rs`.

@@ -4,6 +4,7 @@
 
 mod a4fe59d;
 pub(super) mod continuous;
+mod crossings;
 mod doubts;
 pub(super) mod manifest;
 mod owners;

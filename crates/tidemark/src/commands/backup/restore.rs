@@ -20,7 +20,7 @@ use tokio::runtime::Runtime;
 
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
-use super::{SCHEMA_QUERY, STATE_QUERY, a4fe59d, continuous, doubts, requests, unaccepted};
+use super::{SCHEMA_QUERY, STATE_QUERY, continuous, crossings, doubts, requests, unaccepted};
 use crate::commands::load::{CannotResume, Job, Loaded, Origin, Progress, send_file};
 use crate::commands::retire::moved_rows;
 use crate::local::{Folder, FolderArgument};
@@ -122,8 +122,9 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
     }
     if manifest.is_older() {
-        a4fe59d::prepare(&mut manifest, backup)?;
+        note!("warning: a backup of that release has no request ids, so a repeat of a request in it will run again");
     }
+    crossings::add_to(&mut manifest, backup)?;
     let progress_file = progress_file(&folder);
     let mut first = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
     let present = read(&Runtime::new()?, &mut first, SCHEMA_QUERY)?;

@@ -3,17 +3,12 @@
 //! Its manifest is brought into today's form in memory, and then restored like any other. The backup's files are never changed.
 //! What that release did not write down is worked out where that can be done, and otherwise guessed and named as a doubt.
 
-mod crossings;
-
-use std::path::Path;
-
 use tidemark_harness::Failure;
 use tidemark_sql::a4fe59d::{mend_argument_defaults, mend_name, mend_sequences, mend_statement, sequence_grants};
 
 use super::manifest::{Definition, Manifest};
 use super::rehearsal::rehearse;
 use super::schema::Rebuild;
-use crate::output::note;
 
 /// Of its manifests.
 pub const FORMAT: u32 = 1;
@@ -57,12 +52,6 @@ fn add_sequence_grants(manifest: &mut Manifest) {
     for (name, statement) in sequence_grants(&statements, &names("table"), &names("sequence")) {
         manifest.schema.push(Definition { kind: "grant".to_owned(), name, statement, crossings: Vec::new() });
     }
-}
-
-/// The rest, once it is known that the backup will be loaded.
-pub fn prepare(manifest: &mut Manifest, folder: &Path) -> anyhow::Result<()> {
-    note!("warning: a backup of that release has no request ids, so a repeat of a request in it will run again");
-    crossings::add_to(manifest, folder)
 }
 
 /// That release kept the comment on a constraint that had been dropped.

@@ -1,6 +1,7 @@
-//! Finds, from the rows of a4fe59d's backup, between which owners each foreign key has references.
+//! Finds, from the rows of a backup, between which owners each foreign key has references.
 //!
-//! Such a backup does not say, and the target's copies need not show them all. A parent could then be deleted unseen.
+//! a4fe59d's backup does not say, and a later one lists too few for a key that d253b174 imported. The target's copies need not show
+//! them all. A parent could then be deleted unseen.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
@@ -9,8 +10,8 @@ use std::path::Path;
 use anyhow::Context;
 use tidemark_sql::ConstraintParts;
 
-use crate::commands::backup::doubts::each_key;
-use crate::commands::backup::manifest::{Manifest, Table};
+use super::doubts::each_key;
+use super::manifest::{Manifest, Table};
 
 pub fn add_to(manifest: &mut Manifest, folder: &Path) -> anyhow::Result<()> {
     for key in manifest.schema.iter_mut().filter(|it| it.kind == "foreign key") {
@@ -18,7 +19,9 @@ pub fn add_to(manifest: &mut Manifest, folder: &Path) -> anyhow::Result<()> {
         let named = |name: &String| manifest.tables.iter().find(|table| table.qualified_name() == *name);
         if let Some((child, parent)) = named(&parts.table).zip(parts.parent.as_ref().and_then(named)) {
             let found = find(folder, child, parent, &parts.references);
-            key.crossings = found.with_context(|| format!("cannot follow foreign key {}", key.name))?;
+            key.crossings.extend(found.with_context(|| format!("cannot follow foreign key {}", key.name))?);
+            key.crossings.sort_unstable();
+            key.crossings.dedup();
         }
     }
     Ok(())
@@ -33,7 +36,8 @@ fn find(
 ) -> anyhow::Result<Vec<(String, String)>> {
     let (columns, parent_columns): (Vec<_>, Vec<_>) = references.iter().map(|(own, parents)| (own, parents)).unzip();
     let parents_owner = parent_columns.iter().position(|column| **column == parent.columns[parent.key[0]]);
-    if parents_owner.is_some_and(|at| *columns[at] == child.columns[child.key[0]]) {
+    let have_one_home = child.home.is_some() && child.home == parent.home;
+    if have_one_home || parents_owner.is_some_and(|at| *columns[at] == child.columns[child.key[0]]) {
         return Ok(Vec::new());
     }
     // Only where the key does not name the owner must the parents be looked up.
