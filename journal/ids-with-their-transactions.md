@@ -29,7 +29,7 @@ A second path was found only by reading: after "cached plan must not change resu
 **Measured.** Eight clients behind PgBouncer, with three connections, sent 1,200 requests twice each, in a statement, a string or a block. Exactly 1,200 took effect.
 On one node of a shared machine, with pgbench's eight clients, a write took 4.2 to 4.4 ms with its id in the statement. With no id it took 4.1 to 4.5 ms, against 4.2 to 4.5 at `d723344f`.
 
-**What the new form loses.** An id in a parameter is unknown at Parse. If a migration has broken the statement, the repeat gets that error and not its first answer.
+**What the new form loses.** An id in a parameter is unknown at Parse. If a migration has broken the statement, the repeat gets that error and not its first answer, [if its client waits before it binds](bugs/id_in_parameter_comes_too_late.md).
 
 **Not done: one digest in place of ten fingerprints.** They serve repeats that differ by a pool's test, a driver's look-up or a parameter's type, each of which the manual promises, and which direct connections and blocks still have.
 Ids that `d723344f` stored can be recognized only by computing those fingerprints, so the code would stay. `repeat_gets_no_answer` would close only because the promise shrank.

@@ -11,4 +11,5 @@ The repeat got `55T06`, which says that the id belongs to something else (P74). 
 
 **Cost.** One more optional field on the way to the leader and in the record: 17 bytes for each call, only in a transaction with such a constant.
 
-**What it does not cover.** By reading, that fingerprint goes by values alone. So a repeat that is sent differently *and* has other parameter types after a migration may still get `55T06`, and so may one that overlaps the first and rolls back to a savepoint.
+**What it does not cover.** By reading, that fingerprint goes by values alone. So a repeat that is sent differently *and* has other parameter types after a migration could get `55T06`, and so may one that overlaps the first and rolls back to a savepoint.
+The former does not happen: the fingerprint with look-ups counts such a constant too, and has a form across types. `repeat_differs_in_delivery_and_types.py` tries both orders.

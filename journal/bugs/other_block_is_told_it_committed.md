@@ -9,3 +9,6 @@
 **Test.** `a_block_hears_that_it_has_committed_only_once_it_has_shown_every_statement` in `crates/tidemark/tests/sessions/poolers.rs`.
 
 **Cost.** None. The code and the detail are the same, so a program that reuses ids and reads only the code is still misled. Letting the block run on to its COMMIT would show a true repeat its own rows.
+
+**Why no more can be done.** Up to its first query, such a block is the same bytes as a true repeat, which P74 promises `55T05` there, with only the position in the detail. No node can answer the two differently.
+To go on until they differ, it would have to give the first attempt's answers, and [no id can keep all of those](repeat_gets_no_answer.md).

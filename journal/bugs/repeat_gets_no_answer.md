@@ -19,6 +19,7 @@ Keeping the answers of blocks, and those from before the SET, [was built](repeat
 **Why the rest stays.**
 
 1. The client decodes rows by the columns that it was told, and the node told it before it knew the id or the statement's use. The first answer's rows do not have those columns, and a NULL in a new one is a value that the first answer never had.
+   Giving the old columns to a named statement's portal alone was considered. A driver may keep a portal's columns for the statement, and would then misread every later row.
 2. The client has acted on an answer that the first attempt did not get. The rest of the first answer would make, with that, an answer that no transaction gave. A `40001` would get an overlapping repeat its answer at the next try, but would hide that it has committed.
 3. The first answer says that the client holds a lock. While another session holds it that is false, and breaks P90. A repeat that may wait does, and then gets its answer.
 4. Any bound leaves some answers out, and there must be one: answers are written in the transaction's own log entry, and keeping more [got promised rows refused](promised_rows_refused_for_early_answers.md).

@@ -13,7 +13,7 @@ mod rollback;
 mod simple;
 mod whole_call;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,6 +95,8 @@ pub struct Session<H: Host> {
     /// The request id of a transaction that failed because a statement must be prepared again, and its first statement. Drivers
     /// do that and send it again unasked, so on a direct connection the id goes to the next query if that is the same.
     id_for_rerun: Option<(String, Arc<Statement>)>,
+    /// The next messages, if they have been taken from the host in search of a request id.
+    read_ahead: VecDeque<Result<Frame, Hangup>>,
 }
 
 /// The state of the messages between one ReadyForQuery and the next.
@@ -105,6 +107,8 @@ struct Exchange {
     is_skipping: bool,
     wants_flush: bool,
     has_set_request_id: bool,
+    /// Whether the latest message is a Parse or a Describe, which a Bind may follow.
+    is_preparing: bool,
     unsent: Unsent,
     /// When the session began on the latest message.
     arrived: Moment,
@@ -132,6 +136,7 @@ impl<H: Host> Session<H> {
             history: History::new(login.position),
             exchange: Exchange::default(),
             id_for_rerun: None,
+            read_ahead: VecDeque::new(),
             runner: Runner::new(host, shared, login.location, login.identity, sender, login.watch, memory.reserve()),
             memory,
         }
@@ -160,7 +165,9 @@ impl<H: Host> Session<H> {
     async fn step(&mut self) -> Result<(), Hangup> {
         // A long pipeline needs no waiting, and must not keep the thread from other clients.
         self.host().yield_now().await;
-        let Some(frame) = self.host().next_message()? else { return self.await_input().await };
+        let next = self.read_ahead.pop_front().or_else(|| self.host().next_message().transpose());
+        let Some(frame) = next.transpose()? else { return self.await_input().await };
+        self.exchange.is_preparing = matches!(frame.tag, tag::PARSE | tag::DESCRIBE);
         self.exchange.has_begun = true;
         let ends_exchange = match frame.tag {
             tag::TERMINATE => return Err(Hangup::Quiet),

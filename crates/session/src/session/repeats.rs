@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use pgwire::messages::extendedquery::Bind;
 use tidemark_executor::{End, RequestId, Statement};
-use tidemark_sql::{Description, request_id_in};
+use tidemark_sql::{Argument, Description, request_id_in};
 use tidemark_value::{Result, SqlError, Type, Value};
 
 use super::Session;
@@ -15,6 +17,7 @@ use super::commands::request_id;
 use super::parameter_types::with_types;
 use crate::block::BlockStatus;
 use crate::parameters::SentParameters;
+use crate::protocol::{Frame, Hangup, tag};
 use crate::statements::{Kind, Prepared, TypesState};
 use crate::{Host, errors};
 
@@ -47,7 +50,7 @@ impl<H: Host> Session<H> {
         described: Result<Arc<Description>>,
     ) -> Result<Arc<Description>> {
         let Err(error) = described else { return described };
-        Box::pin(self.recall(&asked.text, &asked.parameters, &error)).await?.map(Arc::new).ok_or(error)
+        Box::pin(self.recall(&asked.text, &asked.parameters, &[], &error)).await?.map(Arc::new).ok_or(error)
     }
 
     /// For parameters that gave this `error` under the types that are inferred now. The statement is only for their portal.
@@ -58,7 +61,7 @@ impl<H: Host> Session<H> {
     ) -> Result<Option<(Arc<Prepared>, Vec<Value>)>> {
         let Kind::Query(statement, present) = &sent.prepared.kind else { return Ok(None) };
         let Some(declared) = &statement.declared else { return Ok(None) };
-        let first = self.recall(&statement.text, declared, error).await?;
+        let first = self.recall(&statement.text, declared, &sent.data, error).await?;
         let Some(Description { parameters, .. }) = first.filter(|it| it.parameters.len() == sent.data.len()) else {
             return Ok(None);
         };
@@ -109,11 +112,27 @@ impl<H: Host> Session<H> {
     }
 
     /// How the statement was described at the first attempt, if the request id is used and its transaction had one with this `text`.
-    async fn recall(&mut self, text: &str, declared: &[Type], error: &SqlError) -> Result<Option<Description>> {
-        let request_id = self.unchecked_request_id(text);
-        let Some(request_id) = request_id.filter(|_| may_come_from_migration(error) && self.runner.may_write()) else {
+    /// `sent` are its parameters, if they have been bound.
+    async fn recall(
+        &mut self,
+        text: &str,
+        declared: &[Type],
+        sent: &[Option<Bytes>],
+        error: &SqlError,
+    ) -> Result<Option<Description>> {
+        if !may_come_from_migration(error) || !self.runner.may_write() {
             return Ok(None);
+        }
+        let request_id = match (self.unchecked_request_id(text), request_id_in(text)) {
+            (None, Some(Argument::Parameter(index))) => {
+                let coming = self.coming_bind().await;
+                let id = coming.as_ref().map_or(sent, |it| &it.parameters).get(index).and_then(Option::as_ref);
+                let id = id.and_then(|it| tidemark_value::wire::read_utf8(it).ok());
+                id.and_then(|it| request_id(&Argument::Parameter(0), &[Value::text(it)]).ok())
+            }
+            (known, _) => known,
         };
+        let Some(request_id) = request_id else { return Ok(None) };
         match self.runner.recall(RequestId::for_recall(request_id, text), self.settings.statement_timeout).await? {
             Some(End::Prepared(mut parameters, columns)) if parameters.len() >= declared.len() => {
                 let pairs = parameters.iter_mut().zip(declared);
@@ -124,6 +143,32 @@ impl<H: Host> Session<H> {
             _ => {}
         }
         Ok(None)
+    }
+
+    /// The Bind that follows the message in hand, at once or behind a Describe. The messages stay to be handled in their turn.
+    async fn coming_bind(&mut self) -> Option<Bind> {
+        for place in 0..if self.exchange.is_preparing { 2 } else { 0 } {
+            if place == self.read_ahead.len() {
+                let next = self.message_before_reply().await.transpose()?;
+                self.read_ahead.push_back(next);
+            }
+            match self.read_ahead[place].as_ref().ok()? {
+                Frame { tag: tag::DESCRIBE, .. } => {}
+                Frame { tag: tag::BIND, body } => return Frame { tag: tag::BIND, body: body.clone() }.decode().ok(),
+                _ => break,
+            }
+        }
+        None
+    }
+
+    /// A client that has sent neither a Flush nor a Sync is owed no reply, so it has more to send.
+    async fn message_before_reply(&mut self) -> Result<Option<Frame>, Hangup> {
+        loop {
+            match self.host().next_message()? {
+                None if !self.exchange.wants_flush => self.receive(self.settings.idle_in_transaction_timeout).await?,
+                next => return Ok(next),
+            }
+        }
     }
 
     /// A ROLLBACK, or the statement that is failing, was not the first attempt's. The calls before it still run, and alone would
