@@ -54,6 +54,17 @@ def await_saved(url, connection, *options):
     return at
 
 
+def await_bases(url, connection, write):
+    """Runs `write` until its position can be restored, which after a removal takes a new base of every site."""
+
+    def can_be_restored():
+        sql(connection, write)
+        return is_saved(url, position(connection), limit=5)
+
+    if not becomes(can_be_restored, 90):
+        not_staged(said(check(url)))
+
+
 def sites_of(folder):
     return json.load(open(f"{folder}/endpoints.json"))["sites"]
 

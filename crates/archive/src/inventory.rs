@@ -11,6 +11,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_base::{Format, Formats, Position, Tick};
 use tidemark_core::archive::{Company, Coverage};
 
+use self::removed::Witness;
 use crate::Bucket;
 use crate::bucket::is_unsound;
 use crate::layout::{Base, Chain, Head, Segment, SegmentName, head_name, history_folder};
@@ -167,10 +168,13 @@ impl<'a> Inventory<'a> {
             }
             let segments = chains.iter().flat_map(|(chain, it)| it.segments.iter().map(move |it| (chain, *it)));
             let Some((chain, last)) = segments.max_by_key(|(_, it)| it.complete) else { continue };
-            companies.push((last.complete, self.bucket.value::<Segment>(&chain.segment(last))?.company));
+            companies.push((site, last.complete, self.bucket.value::<Segment>(&chain.segment(last))?.company));
             ends.insert(site, last.complete);
         }
-        let (_, newest) = companies.iter().max_by_key(|(end, _)| end).context("no site has saved anything yet")?;
+        // A site that has not heard of its removal goes on saving.
+        let is_in = |site: &String| companies.iter().all(|(.., it)| !it.removed.contains(site));
+        let newest = companies.iter().max_by_key(|(site, end, _)| (is_in(site), *end));
+        let (.., newest) = newest.context("no site has saved anything yet")?;
         let end_of = |site| ends.get(site).copied().with_context(|| format!("{site} has saved nothing"));
         let mut needed = newest.sites.iter().filter(|site| !without.contains(site));
         needed.try_fold(Position::MAX, |end, site| Ok(end.min(end_of(site)?)))
@@ -186,24 +190,22 @@ impl<'a> Inventory<'a> {
     pub fn choose(&self, position: Position, without: &[String]) -> anyhow::Result<Choice> {
         let mut threads = BTreeMap::from_iter(self.sites.keys().map(|it| (it, self.thread(it, position, None))));
         let mut witnesses = Vec::new();
-        for Thread { chain, segments, .. } in threads.values().flatten() {
+        for (&site, thread) in &threads {
+            let Ok(Thread { chain, segments, base, .. }) = thread else { continue };
             let last = *segments.last().expect("a segment has proved it");
             let (company, file) = self.bucket.value::<Segment>(&chain.segment(last))?.in_force_at(position);
-            witnesses.push((company, chain.file(&file), last.complete));
+            let has_heritage = base.coverage.has_heritage(&company.removed);
+            witnesses.push(Witness { site, company, file: chain.file(&file), complete: last.complete, has_heritage });
         }
-        // A site that joined later has proved every earlier position too, but knows nothing of who was there then.
-        let Some((Company { sites: present, .. }, ..)) = witnesses.iter().min_by_key(|(.., complete)| complete) else {
+        if witnesses.is_empty() {
             return Err(threads.into_values().find_map(Result::err).unwrap_or(anyhow!("nothing has been saved")));
-        };
-        let provers = threads.iter().filter(|(_, it)| it.is_ok()).map(|(site, _)| present.contains(*site));
-        let mut provers = Vec::from_iter(provers).into_iter();
-        let first_site = present.first().cloned().unwrap_or_default();
-        witnesses.retain(|_| provers.next() == Some(true));
+        }
+        let present = Witness::sift(&mut witnesses)?;
         let all = |part: fn(&Company) -> &BTreeSet<String>| {
-            BTreeSet::from_iter(witnesses.iter().flat_map(|(company, ..)| part(company)).cloned())
+            BTreeSet::from_iter(witnesses.iter().flat_map(|it| part(&it.company)).cloned())
         };
         let mut needed = all(|it| &it.sites);
-        needed.insert(first_site);
+        needed.extend(present.into_iter().take(1));
         // One that any site still counts on is needed, although others have removed it.
         let removed = &all(|it| &it.removed) - &needed;
         if let Some(stranger) = without.iter().find(|site| !needed.contains(*site) && !removed.contains(*site)) {
@@ -224,8 +226,9 @@ impl<'a> Inventory<'a> {
             }
         }
         incomplete.extend(self.add_removed(&mut sites, &removed, (position, without))?);
-        let (_, file, _) = witnesses.iter().max_by_key(|(it, ..)| it.number).context("no site has saved it")?;
-        let format = witnesses.iter().map(|(it, ..)| it.format).max().unwrap_or_default();
+        let Witness { file, .. } =
+            witnesses.iter().max_by_key(|it| it.company.number).context("no site has saved it")?;
+        let format = witnesses.iter().map(|it| it.company.format).max().unwrap_or_default();
         ensure!(format <= Formats::KNOWN.newest, "its rows are in {format}; use the release that wrote them");
         Ok(Choice {
             format,

@@ -132,6 +132,12 @@ pub trait Access {
         Ok(None)
     }
 
+    /// The next few keys, `after` this one, of the request ids that have left a sign in the rows which this site writes. There are
+    /// none unless the key's own site is retired or [away](Self::read_without). Otherwise there are none only at the end.
+    fn traceable_requests(&mut self, _after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+        Ok(Vec::new())
+    }
+
     /// What the transaction remembers between its statements, besides its writes.
     fn scratch(&mut self) -> &mut Scratch;
 

@@ -88,6 +88,12 @@ impl Fragment {
         Some(SiteId(u16::from_be_bytes(*issuer)))
     }
 
+    /// The key of the request id whose receipt has this key, if it is one's.
+    pub fn id_of_receipt(key: &[u8]) -> Option<Bytes> {
+        let issuer = Self::issuer_of(key)?;
+        Some(Self::requests(OwnerId(issuer.0)).key(&key[Self::BYTES + size_of::<SiteId>()..]))
+    }
+
     /// The layout and owner that decide who holds it.
     pub fn placed_as(self) -> (LayoutId, OwnerId) {
         (if self.is_receipts() { LayoutId(self.table.serial as u16) } else { self.table.layout }, self.owner)

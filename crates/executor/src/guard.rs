@@ -202,6 +202,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.peek_page(span, direction, limit))
     }
 
+    fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+        in_storage(|| self.inner.traceable_requests(after))
+    }
+
     fn note_for_update(&mut self, key: &[u8]) {
         if let Some(Notes { for_update, .. }) = &mut self.notes
             && for_update.len() < READS_MAX

@@ -385,8 +385,9 @@ impl RequestId {
                 let row = row_at(&key, access)?;
                 let trace = if home == own { None } else { access.trace_request(&key)? };
                 let found = match (row, trace) {
+                    // The receipt of a restored id knows of no parts, and so of no doubt.
                     (Some(row), Some(trace)) if row.position == trace.position => {
-                        Some(Trace { fate: trace.fate, ..row })
+                        Some(Trace { fate: if row.fate == Fate::Kept { trace.fate } else { row.fate }, ..row })
                     }
                     (row, trace) => trace.or(row),
                 };

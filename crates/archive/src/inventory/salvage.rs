@@ -88,7 +88,10 @@ impl Inventory<'_> {
         let others = company.sites.iter().chain(company.removed.iter().filter(|_| may_lack_heritage));
         for site in others.filter(|site| !lost.contains_key(*site)) {
             let is_behind = survivors.contains(site) && self.reached_by(site, Position::MAX) < Some(position);
-            let through = if is_behind { Some(position) } else { self.reached_by(site, position) };
+            let oldest = lost.keys().map(|it| &sites[it]).min_by_key(|it| it.base.coverage.position);
+            let limit =
+                self.removal_of(site, oldest.into_iter().filter(|_| company.removed.contains(site)), position)?;
+            let through = if is_behind { Some(position) } else { self.reached_by(site, limit) };
             let Some(through) = through else { continue };
             ensure!(self.sites.contains_key(site), "{site} has saved nothing");
             sites.insert(site.clone(), self.thread(site, through, None)?);

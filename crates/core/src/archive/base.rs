@@ -120,13 +120,17 @@ impl BaseScan {
             let fragment = Fragment::of(key);
             if current.replace(fragment) != Some(fragment) {
                 let is_written = !fragment.is_schema()
-                    && !fragment.is_receipts()
                     && owners.contains_key(&fragment.owner)
                     && !view.frontier.is_dropped_by(fragment.table, *position);
                 if !is_written && !fragment.is_catalog() {
                     self.next = Some(fragment.span().end);
                     return ControlFlow::Break(());
                 }
+            }
+            // A receipt stands in for its id, which only the issuer's own base is sure to have.
+            if Fragment::issuer_of(key) == Some(view.site()) {
+                self.next = Some(fragment.key(&(view.site().0 + 1).to_be_bytes()));
+                return ControlFlow::Break(());
             }
             if version.position > *position || shown == key {
                 return ControlFlow::Continue(());
@@ -137,7 +141,11 @@ impl BaseScan {
             }
             key.clone_into(&mut shown);
             bytes += key.len() + version.value.as_ref().map_or(0, Bytes::len);
-            if version.value.is_some() || fragment.is_schema() || version.position > owners[&fragment.owner] {
+            if fragment.is_receipts() {
+                if version.value.is_some() && version.position >= view.retention.requests_from {
+                    found(key, &Version { value: Some(Bytes::new()), ..version });
+                }
+            } else if version.value.is_some() || fragment.is_schema() || version.position > owners[&fragment.owner] {
                 found(key, &version);
             }
             ControlFlow::Continue(())

@@ -137,6 +137,10 @@ impl Access for Run<'_> {
         Ok(trace)
     }
 
+    fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+        self.ids_with_receipts(after)
+    }
+
     fn scratch(&mut self) -> &mut Scratch {
         self.writes.scratch()
     }

@@ -8,6 +8,9 @@
 //! Some effects can outlive a site in no rows that its heir gets: a change of the schema, a write to a group that has other members,
 //! and whatever came from a backup. Their receipts go with the site's [`LayoutId::HOME`] rows, which every site holds.
 //!
+//! A backup has no use for a receipt's parts, which speak of this cluster's copies. It keeps the id alone, with an empty record. That
+//! gives way to the id's own row, and otherwise leaves the request in doubt.
+//!
 //! Receipts are under neither rule, since nobody reads them while their writer can commit.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,16 +18,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Cut, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance, RequestRecord, SiteId,
-    Stop, Trace, adapter,
+    Access, Cut, Direction, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance, RequestRecord,
+    SiteId, Span, Stop, Trace, adapter,
 };
 use tidemark_wire::stream::Write;
 
-use super::{Discipline, GET_UNITS, Run};
+use super::memo::Scan;
+use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS};
 use crate::codec::{decode, encode};
 
 /// Receipts stay in the commit record, also of a large update. So only this much of an id's record goes into all of them.
 const RECORD_BYTES_MAX: usize = 64 << 10;
+/// How many receipts are read for one page of ids.
+const PAGE_ROWS: usize = 2048;
 
 #[derive(Encode, Decode)]
 struct Receipt {
@@ -131,19 +137,63 @@ impl Run<'_> {
         let fate_of = |&part: &(LayoutId, OwnerId)| {
             let beyond = placement.cut(SiteId(home.0), part).filter(|cut| !cut.covers(position));
             let is_here = found.iter().any(|it| (it.0, it.1) == (position, part));
+            let is_held = self.view.context.holding(Fragment::receipts(part)).is_some();
             match beyond {
                 // A majority has decided it.
                 _ if part.0 == LayoutId::SCHEMA => Fate::Kept,
                 Some(cut) if is_here && cut.is_torn => Fate::InDoubt,
                 _ if is_here => Fate::Kept,
-                _ if self.view.context.holding(Fragment::receipts(part)).is_some() => Fate::Lost,
+                Some(_) if is_held => Fate::Lost,
                 Some(_) => Fate::InDoubt,
+                // The rows outlived their writer. If they were lost later, a backup may have brought them back.
+                None if is_held => Fate::InDoubt,
                 None => Fate::Kept,
             }
         };
         let fate =
             receipt.parts.iter().map(fate_of).reduce(|one, other| if one == other { one } else { Fate::InDoubt });
         Ok(Some(Trace { position, record: receipt.record.clone(), fate: fate.unwrap_or(Fate::Kept) }))
+    }
+
+    /// See [`Access::traceable_requests`].
+    pub(super) fn ids_with_receipts(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+        let (placement, site, home) = (self.rows.placement, self.site(), Fragment::of(after).owner);
+        let (issuer, everywhere) = (SiteId(home.0), Fragment::receipts((LayoutId::HOME, home)));
+        if issuer == site || !placement.is_retired(issuer) && !self.away.contains(&issuer) {
+            return Ok(Vec::new());
+        }
+        let is_written = |it: &Fragment| placement.writers(it.owner).contains(&site) || self.has_kept(*it);
+        let written = self.frontier.receipts_from(issuer).filter(is_written);
+        let fragments = BTreeSet::from_iter(written.chain([everywhere]).filter(|&it| self.holds(it)));
+        let mut after = Bytes::copy_from_slice(after);
+        loop {
+            // Beyond the first of the pages' ends, some fragment has yet to be read.
+            let (mut ids, mut ends) = (BTreeSet::new(), BTreeSet::new());
+            for receipts in &fragments {
+                let start = [&receipts.receipt_key(&after)[..], &[0]].concat().into();
+                let mut span = Span { start, end: receipts.key(&(home.0 + 1).to_be_bytes()) };
+                while !span.is_empty() {
+                    let limit = PAGE_ROWS.div_ceil(fragments.len());
+                    let page =
+                        self.committed_page(&Scan { span: span.clone(), direction: Direction::Forward, limit })?;
+                    self.spend(GET_UNITS + SCANNED_ROW_UNITS * page.versions.len() as u32)?;
+                    let from = self.view.retention.requests_from;
+                    let live = page.versions.iter().filter(|(_, it)| it.value.is_some() && it.position >= from);
+                    ids.extend(live.filter_map(|(key, _)| Fragment::id_of_receipt(key)));
+                    span.start = page.covered.end;
+                    if let Some((last, _)) = page.versions.last().filter(|_| !span.is_empty()) {
+                        ends.extend(Fragment::id_of_receipt(last));
+                        break;
+                    }
+                }
+            }
+            let Some(end) = ends.pop_first() else { return Ok(Vec::from_iter(ids)) };
+            ids.retain(|id| *id <= end);
+            if !ids.is_empty() {
+                return Ok(Vec::from_iter(ids));
+            }
+            after = end;
+        }
     }
 
     fn receipt_in(&mut self, receipts: Fragment, id_key: &[u8]) -> Result<Option<(Position, Receipt)>, Stop> {

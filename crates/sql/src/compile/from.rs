@@ -239,9 +239,10 @@ impl Compiler<'_> {
                 vec![Column::new(label, Type::Text)],
             ));
         }
-        if is_ours(name, "request_ids") {
+        let of_ids = [("request_ids", Generator::RequestIds), ("traced_request_ids", Generator::TracedRequestIds)];
+        if let Some((_, generator)) = of_ids.into_iter().find(|it| is_ours(name, it.0)) {
             let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Bytea], missing)?;
-            return Ok((Generator::RequestIds, arguments, columns(&REQUEST_IDS)));
+            return Ok((generator, arguments, columns(&REQUEST_IDS)));
         }
         if is_ours(name, "build_index") {
             self.unit.writes = true;

@@ -66,20 +66,16 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
     let (placement, site) = (access.placement(), access.site());
     let is_held = |&it: &Fragment| placement.holding(site, it).is_some() || placement.keeps_when_idle(site, it);
     let Some(fragment) = owner.map(Fragment::requests).filter(is_held) else { return Ok(Vec::new()) };
-    let roles = Role::all(access)?.into_iter().map(|role| (role.serial, role.name));
-    let roles = BTreeMap::from_iter(roles.chain([(0, String::new())]));
+    let roles = role_names(access)?;
     let mut span = Span { start: fragment.key(&[after, &[0]].concat()), ..fragment.span() };
     let (mut rows, mut bytes) = (Vec::new(), 0);
     loop {
         let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
         for (key, row) in &page.rows {
-            let place = &key[Fragment::BYTES..];
-            let (serial, id) = request_of_key(key).ok_or_else(unreadable)?;
-            // Nobody can repeat the request of a role that has been dropped.
-            let Some(role) = roles.get(&serial) else { continue };
             let record = if row.value.len() > RECORD_BYTES_MAX { header_of(&row.value)? } else { &row.value };
-            let (id, record) = (Value::text(id), &Provenance::stamp(record, row.position)[..]);
-            rows.push([Value::Bytea(place.into()), Value::text(role), id, Value::Bytea(record.into())]);
+            let record = Provenance::stamp(record, row.position);
+            let Some(row) = shown(key, &record, &roles)? else { continue };
+            rows.push(row);
             bytes += key.len() + record.len();
             if rows.len() == PAGE_ROWS || bytes >= PAGE_BYTES {
                 return Ok(rows);
@@ -91,8 +87,36 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
     }
 }
 
+/// The same for `tidemark.traced_request_ids(owner, after)`: the ids of a site that is retired or away, as far as the rows that this
+/// site writes show them. Their records are empty.
+pub fn traced_page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
+    require_administrator(access)?;
+    let Some(mut after) = owner.map(|it| Fragment::requests(it).key(after)) else { return Ok(Vec::new()) };
+    let (roles, mut rows) = (role_names(access)?, Vec::new());
+    while rows.is_empty()
+        && let keys @ [.., last] = &access.traceable_requests(&after)?[..]
+    {
+        for key in keys {
+            rows.extend(shown(key, &[], &roles)?);
+        }
+        after = last.clone();
+    }
+    Ok(rows)
+}
+
+fn role_names(access: &mut dyn Access) -> Result<BTreeMap<u32, String>> {
+    Ok(Role::all(access)?.into_iter().map(|role| (role.serial, role.name)).chain([(0, String::new())]).collect())
+}
+
+/// `None` if the role has been dropped, so that nobody can repeat the request.
+fn shown(key: &[u8], record: &[u8], roles: &BTreeMap<u32, String>) -> Result<Option<[Value; 4]>> {
+    let (serial, id) = request_of_key(key).ok_or_else(unreadable)?;
+    let place = Value::Bytea(key[Fragment::BYTES..].into());
+    Ok(roles.get(&serial).map(|role| [place, Value::text(role), Value::text(id), Value::Bytea(record.into())]))
+}
+
 /// `tidemark.restore_request_ids(role, ids, records)`. An id that this site has used already stays as it is, unless the same record
-/// comes again with its provenance settled.
+/// comes again with its provenance settled, or its record is empty.
 pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Access) -> Result<Value> {
     require_administrator(access)?;
     // A change of roles is acknowledged before every site has it, so this is a refusal that may pass.
@@ -114,7 +138,8 @@ pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Ac
             used = used.or(access.get(key)?);
         }
         let (record, bare) = (Provenance::replace(record, amend), |it: &[u8]| Provenance::replace(it, |_| None));
-        if used.is_none_or(|it| is_unsettled(&it.value) && it.value != record && bare(&it.value) == bare(&record)) {
+        let gives_way = |old: &[u8]| old.is_empty() || is_unsettled(old) && bare(old) == bare(&record);
+        if used.is_none_or(|it| it.value != record && gives_way(&it.value)) {
             access.put(keys.swap_remove(0), record.into())?;
         }
     }

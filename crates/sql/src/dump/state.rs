@@ -7,6 +7,7 @@
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.
 //! - `remains`: a group that this member can show without the sites that are away, and how many of their records it has had.
+//! - `traced`: a site that is retired or away, and of which `tidemark.traced_request_ids` has some.
 //! - `identity`, `owner column` or `home`, `version base`: of the table with that name, which has its schema.
 //! - `id column`, `id sequence`: of a table that accepts ids, and whose owner is outside its key.
 //! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
@@ -53,6 +54,11 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let remains = fragments.map(|it| catalog.access.remains_of(it)).min().flatten();
         if let Some(records) = remains.filter(|_| placement.site_ever_named(name).is_none()) {
             add("remains", name, records.to_string());
+        }
+    }
+    for (owner, name) in Vec::from_iter(placement.owners().map(|it| (it, placement.owner_name(it).to_owned()))) {
+        if !catalog.access.traceable_requests(&Fragment::requests(owner).prefix())?.is_empty() {
+            add("traced", &name, String::new());
         }
     }
     for table in &tables {

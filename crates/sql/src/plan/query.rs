@@ -280,6 +280,8 @@ pub enum Generator {
     SchemaDump,
     SchemaState,
     RequestIds,
+    /// Those that are known by their receipts.
+    TracedRequestIds,
     /// A table of `pg_catalog` or `information_schema`.
     System(&'static SystemTable),
     BuildIndex,

@@ -35,8 +35,10 @@ impl<'run> Machine<'run> {
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
-            (Generator::RequestIds, [owner, Value::Bytea(after)]) => {
-                for mut row in crate::dump::requests::page(self.owner_named(owner), after, self.access)? {
+            (kind @ (Generator::RequestIds | Generator::TracedRequestIds), [owner, Value::Bytea(after)]) => {
+                use crate::dump::requests::{page, traced_page};
+                let page = if matches!(kind, Generator::RequestIds) { page } else { traced_page };
+                for mut row in page(self.owner_named(owner), after, self.access)? {
                     if !offer(self, &mut row)? {
                         break;
                     }

@@ -6,6 +6,7 @@ use anyhow::ensure;
 
 use super::manifest::State;
 use super::reader::too_early;
+use super::requests::RequestIds;
 
 #[derive(Default)]
 pub struct Owners {
@@ -83,6 +84,24 @@ impl Owners {
         };
         owners.untorn = owners.incomplete.iter().filter(is_untorn).cloned().collect();
         Ok(owners)
+    }
+
+    /// The request ids to save at `site`, which has that `state`.
+    pub fn request_ids_at(&self, site: &str, state: &State, groups: &[String]) -> Vec<RequestIds> {
+        let Some((number, (_, read))) = self.read_at.iter().enumerate().find(|it| it.1.0 == site) else {
+            return Vec::new();
+        };
+        let reader_of = |owner: &str| self.read_at.iter().find(|it| it.1.iter().any(|it| it == owner)).map(|it| it.0);
+        // A group has no request ids, and a site that is asked answers for its own. Any that another made up would be restored there.
+        let is_site = |owner: &str| self.all.contains(owner) && !groups.iter().any(|it| it == owner);
+        let mut ids = Vec::from_iter(read.iter().filter(|it| is_site(it)).map(|it| RequestIds::new(site, it)));
+        // One that has only its own rows knows of no more than every site does.
+        if *read != [site] || number == 0 {
+            let traced = state.records("traced").map(|(owner, _)| (owner, reader_of(owner).map(String::as_str)));
+            let traced = traced.filter(|&(owner, reader)| is_site(owner) && reader != Some(owner));
+            ids.extend(traced.map(|(owner, heir)| RequestIds::traced(heir.unwrap_or(owner), owner, number)));
+        }
+        ids
     }
 
     /// Nothing waits for a member that is away. So if its writes came while `site` was read, only the later pages have them.

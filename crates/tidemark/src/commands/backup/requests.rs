@@ -31,6 +31,8 @@ pub struct RequestIds {
     pub sum: String,
     /// Those that have any. The founder's name is empty.
     roles: BTreeSet<String>,
+    #[serde(skip)]
+    is_traced: bool,
 }
 
 /// Some ids of one role, each with its record as the text of a `bytea`.
@@ -41,8 +43,8 @@ struct Batch {
 }
 
 /// Makes no file if there are no ids.
-pub async fn save(reader: &mut Reader, site: &str, owner: &str, out: &Path) -> anyhow::Result<Option<RequestIds>> {
-    let (mut saved, mut after) = (RequestIds::new(site, owner), String::new());
+pub async fn save(reader: &mut Reader, mut saved: RequestIds, out: &Path) -> anyhow::Result<Option<RequestIds>> {
+    let mut after = String::new();
     while let Some(place) = saved.append(reader.rows(&saved.query(&after)).await?, out)? {
         after = place;
     }
@@ -52,12 +54,19 @@ pub async fn save(reader: &mut Reader, site: &str, owner: &str, out: &Path) -> a
 impl RequestIds {
     pub fn new(site: &str, owner: &str) -> Self {
         let (file, (sum, roles)) = (format!("requests-{}.txt", hex::encode(owner)), Default::default());
-        Self { site: site.to_owned(), owner: owner.to_owned(), file, sum, roles }
+        Self { site: site.to_owned(), owner: owner.to_owned(), file, sum, roles, is_traced: false }
+    }
+
+    /// Those that the site with the number `asked` knows by their receipts.
+    pub fn traced(site: &str, owner: &str, asked: usize) -> Self {
+        let file = format!("requests-{}-{asked}.txt", hex::encode(owner));
+        Self { file, is_traced: true, ..Self::new(site, owner) }
     }
 
     /// For the next few ids after a place.
     pub fn query(&self, after: &str) -> String {
-        format!("SELECT * FROM tidemark.request_ids({}, {})", literal(&self.owner), literal(after))
+        let function = if self.is_traced { "traced_request_ids" } else { "request_ids" };
+        format!("SELECT * FROM tidemark.{function}({}, {})", literal(&self.owner), literal(after))
     }
 
     /// Adds that query's rows to the file, and returns the place of the last.

@@ -17,6 +17,7 @@ use super::manifest::{Manifest, State, Table};
 use super::owners::Owners;
 use super::pages::Pages;
 use super::reader::{self, Reader, too_early};
+use super::requests::RequestIds;
 use super::workspace::Workspace;
 use super::{SCHEMA_QUERY, STATE_QUERY, ask, rehearsal, requests};
 use crate::commands::load::binary::{self, ROW_BYTES_MAX};
@@ -167,11 +168,11 @@ async fn copy_all(
 
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;
     let copied = Arc::new(Mutex::new(Copied { manifest, tables_to_measure: Vec::new() }));
-    let shares =
-        sites.iter().map(|site| (site.name.clone(), owners.read_at.get(&site.name).cloned().unwrap_or_default()));
     let groups = Vec::from_iter(in_folder.groups.iter().map(|(group, _)| group.clone()));
-    let copy =
-        |(reader, share)| copy_site(reader, share, groups.clone(), out.to_owned(), copied.clone(), page_rows_max);
+    let shares = states.iter().map(|(site, state)| {
+        (owners.read_at.get(*site).cloned().unwrap_or_default(), owners.request_ids_at(site, state, &groups))
+    });
+    let copy = |(reader, share)| copy_site(reader, share, out.to_owned(), copied.clone(), page_rows_max);
     let readers = at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
     if !owners.incomplete.is_empty() {
         let later = at_each(sites, readers, async |mut reader| Ok(State(reader.rows(STATE_QUERY).await?))).await?;
@@ -184,16 +185,14 @@ async fn copy_all(
 /// The sites' pages are mixed in each table's file, which lets a restore keep all sites busy.
 async fn copy_site(
     mut reader: Reader,
-    (site, owners): (String, Vec<String>),
-    groups: Vec<String>,
+    (owners, request_ids): (Vec<String>, Vec<RequestIds>),
     out: PathBuf,
     copied: Arc<Mutex<Copied>>,
     page_rows_max: usize,
 ) -> anyhow::Result<Reader> {
     let lock = || copied.lock().expect("nothing panics under this lock");
-    // A group has no request ids. Any that one member made up would be restored at the others.
-    for owner in owners.iter().filter(|owner| !groups.contains(owner)) {
-        let saved = requests::save(&mut reader, &site, owner, &out).await?;
+    for ids in request_ids {
+        let saved = requests::save(&mut reader, ids, &out).await?;
         lock().manifest.request_ids.extend(saved);
     }
     let tables = lock().manifest.tables.clone();

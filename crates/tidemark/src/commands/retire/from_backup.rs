@@ -83,7 +83,8 @@ impl Backup {
     }
 
     /// Does that, and then settles the request ids that are later than some copy: either all their rows are there now, or they stay
-    /// in doubt, also in any backup of the heir.
+    /// in doubt, also in any backup of the heir. The heir of a site that retired earlier is given those of that site's ids whose rows
+    /// come from this backup, since their receipts are gone.
     pub fn continue_copies(
         &self,
         folder: &Folder,
@@ -101,8 +102,16 @@ impl Backup {
         let settle = |record: &[u8]| {
             let Provenance { site, parts, position, doubt: None } = Provenance::of(record)? else { return None };
             let lacks_it = |cut: Cut| cut.has_copy && !position.is_some_and(|it| cut.covers(it));
+            let is_loaded = |&part: &(LayoutId, OwnerId)| {
+                placement.spec().losses().any(|loss| placement.cut(loss.site, part).is_some_and(|it| !it.has_copy))
+                    && !self.manifest.lacking.contains(placement.owner_name(part.1))
+            };
+            let was_retired = placement.is_retired(site) && placement.spec().losses().all(|loss| loss.site != site);
+            let is_vouched_for = was_retired && parts.iter().any(is_loaded);
             let mut lacking = parts.into_iter().filter(|&it| placement.cut(site, it).is_some_and(lacks_it)).peekable();
-            lacking.peek()?;
+            if lacking.peek().is_none() {
+                return is_vouched_for.then(|| record.to_vec());
+            }
             let doubt = (!lacking.all(|part| self.continues(placement, site, part))).then_some(Doubt::AtHeir);
             Some(Provenance::replace(record, |it| doubt.map(|_| Provenance { doubt, ..it })))
         };

@@ -11,12 +11,13 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use tidemark_archive::{Bucket, Choice, Rows};
-use tidemark_base::{Fragment, LayoutId, Span, TableId};
+use tidemark_base::{Fragment, LayoutId, Position, SiteId, Span, TableId};
 use tidemark_core::archive::Seed;
 use tidemark_core::{Batch, Store};
 use tidemark_plan::Cluster;
 use tidemark_server::{DataFolder, Identity};
 
+use super::receipts;
 use crate::commands::backup::manifest::{Manifest, State, Table};
 use crate::commands::backup::rehearsal::Rehearsal;
 use crate::commands::backup::requests::RequestIds;
@@ -65,14 +66,20 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
     std::os::unix::fs::DirBuilderExt::mode(&mut std::fs::DirBuilder::new(), 0o700).create(out)?;
     let identity = Identity { cluster: None, node: String::new(), placement: placement.spec().clone() };
     let merged = DataFolder::begin_filling(&out.join("merged"), &identity, MEMORY_BYTES)?;
-    let is_wanted = |Fragment { table, owner }| {
-        owners.contains(&owner) && (tables.contains(&table) || with_request_ids && table.layout == LayoutId::REQUESTS)
+    // A site that retired earlier may have written to one of the groups.
+    let retired = placement.owners().filter(|owner| placement.is_retired(SiteId(owner.0)));
+    let issuers = BTreeSet::from_iter(retired.chain(owners.iter().copied()).filter(|_| with_request_ids));
+    let is_wanted = |Fragment { table, owner }| match table.layout {
+        LayoutId::REQUESTS => issuers.contains(&owner),
+        _ => owners.contains(&owner) && tables.contains(&table),
     };
-    tidemark_archive::restore(bucket, choice, &|rows: Rows| {
+    let write = |rows: Rows| {
         let rows = rows.into_iter().filter(|(key, _)| is_wanted(Fragment::of(key)));
         let versions = rows.map(|(key, value)| (key, Seed::version(value))).collect();
         Ok(merged.store().write(&Batch { versions, ..Batch::default() })?)
-    })?;
+    };
+    let lacks = |id: &[u8]| Ok(is_wanted(Fragment::of(id)) && merged.store().get(id, Position::MAX)?.is_none());
+    tidemark_archive::restore(bucket, choice, &receipts::as_ids(write, lacks))?;
 
     for (table, id) in manifest.tables.iter_mut().zip(tables) {
         let mut file = File::create(out.join(&table.file))?;
@@ -88,7 +95,7 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
             })?;
         }
     }
-    for &owner in &owners {
+    for &owner in &issuers {
         let mut saved = RequestIds::new(placement.site_name(placement.writers(owner)[0]), placement.owner_name(owner));
         let mut after = String::new();
         each_page(&*merged.store(), Fragment::requests(owner).span(), |page| {

@@ -3,6 +3,7 @@
 mod extract;
 pub mod lost_port;
 mod point;
+mod receipts;
 mod seeding;
 mod table;
 

@@ -7,13 +7,14 @@ use std::sync::Mutex;
 use anyhow::Context;
 use ring::digest::{SHA256, digest};
 use tidemark_archive::{Bucket, Choice, Merged, Rows};
-use tidemark_base::{Fragment, OwnerId, Placement, PlacementSpec, Provenance, SiteId};
-use tidemark_core::Batch;
+use tidemark_base::{Fragment, OwnerId, Placement, PlacementSpec, Position, Provenance, SiteId};
 use tidemark_core::archive::Seed;
+use tidemark_core::{Batch, Store};
 use tidemark_plan::Cluster;
 use tidemark_server::{DataFolder, Identity};
 use tidemark_sql::{LaterDraws, table_ids};
 
+use super::receipts;
 use crate::output::note;
 
 /// For all the stores that are written at once.
@@ -59,7 +60,12 @@ pub fn fill(
         }
         Ok(())
     };
-    let Merged { mut catalog, shared_catalog, .. } = merge(bucket, choice, placement, write)?;
+    // A site that does not hold the id still needs its receipt.
+    let lacks = |id: &[u8]| {
+        let holder = sites.keys().zip(&firsts).find(|it| placement.holding(*it.0, Fragment::of(id)).is_some());
+        holder.map_or(Ok(true), |(_, folder)| Ok(folder.store().get(id, Position::MAX)?.is_none()))
+    };
+    let Merged { mut catalog, shared_catalog, .. } = merge(bucket, choice, placement, receipts::as_ids(write, lacks))?;
     let ids = BTreeSet::from_iter(table_ids(&catalog)?.into_values());
     for (name, _) in table_ids(&shared_catalog)?.into_iter().filter(|(_, id)| !ids.contains(id)) {
         note!(
