@@ -13,7 +13,7 @@ import subprocess
 import tomllib
 from pathlib import Path
 
-from _continuous import await_bases, await_saved, becomes, position, restored, said, store
+from _continuous import await_bases, await_saved, becomes, position, restored, said, store, store_down_for
 from _limits import must, patiently
 from defaults import cluster, connect, failed, not_staged, sql, verdict
 
@@ -28,7 +28,7 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
 
     def await_segment(site):
         before = set(Path(path).glob(pattern := f"*/{site}/*/log/*"))
-        becomes(lambda: set(Path(path).glob(pattern)) - before, 60, 0.01) or not_staged(f"{site} saves nothing")
+        becomes(lambda: set(Path(path).glob(pattern)) - before, 60) or not_staged(f"{site} saves nothing")
 
     def sell(times, is_port_up=True):
         sales = []
@@ -36,8 +36,6 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
             sold = sql(heir, "UPDATE slots SET sold = sold + 1 WHERE port = 'P' RETURNING sold")
             not is_port_up or patiently(sites["P"], "UPDATE slots SET sold = -1 WHERE port = 'P'") == 1 or not_staged("P takes no write")
             sales.append((mark(), sold))
-            # Whose segment is the first to end after a position depends on whose has just ended.
-            await_segment("HKP"[len(sales) % 3])
         return sales
 
     def wrong(sales):
@@ -64,8 +62,11 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
         stack.callback(port.wait), stack.callback(port.kill)
         patiently(sites["P"], "SELECT 1") or not_staged("P does not start")
         await_segment("P")
-        sales = sell(6)
-        await_saved(url, heir), await_segment("P")
+        # So the port's segment is the first that ends after these sales.
+        with store_down_for(path, "H"), store_down_for(path, "K"):
+            sales = sell(2)
+            await_segment("P"), await_segment("P")
+        await_saved(url, heir)
     if seen := list(wrong(control)):
         not_staged(f"the control: {seen}")
     seen = list(wrong(sales))
