@@ -34,13 +34,15 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
         sales = []
         for _ in range(times):
             sold = sql(heir, "UPDATE slots SET sold = sold + 1 WHERE port = 'P' RETURNING sold")
-            not is_port_up or patiently(sites["P"], "UPDATE slots SET sold = -1 WHERE port = 'P'") == 1 or not_staged("P takes no write")
+            not is_port_up or patiently(sites["P"], "UPDATE slots SET sold = -1 WHERE port = 'P'") == 1 or not_staged(
+                "P takes no write"
+            )
             sales.append((mark(), sold))
         return sales
 
-    def wrong(sales):
+    def wrong(sales, *options):
         for at, sold in sales:
-            with restored(url, "--until", at) as (done, _, new):
+            with restored(url, "--until", at, *options) as (done, _, new):
                 if (got := patiently((new or failed(said(done)))["H"], "SELECT sold FROM slots WHERE port = 'P'")) != sold:
                     yield f"{got} for {sold}"
 
@@ -70,4 +72,9 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
     if seen := list(wrong(control)):
         not_staged(f"the control: {seen}")
     seen = list(wrong(sales))
-verdict(bool(seen), f"{len(seen)} of {len(sales)} restores succeed with another value than the heir had: {seen}")
+    # As if no base had been saved since the removal, so that the port's own log is read.
+    for bases in Path(path).glob("*/[HK]/*/base"):
+        for base in sorted(bases.iterdir())[1:]:
+            base.unlink()
+    seen += wrong(sales, "--without", "P")
+verdict(bool(seen), f"{len(seen)} of {2 * len(sales)} restores succeed with another value than the heir had: {seen}")

@@ -40,7 +40,9 @@ with cluster("[sites]\nA = 1\n") as (_, sites):
     sql(admin := connect(site), "SET statement_timeout = '60s'")
     for number, (change, error) in enumerate(MIGRATIONS.items()):
         sql(admin, f"CREATE TABLE t{number} (v text)")
-        parse = message(b"P", f"\0INSERT INTO t{number} (v) VALUES ($1) RETURNING tidemark.request_id($2), random()\0\0\0".encode())
+        parse = message(
+            b"P", f"\0INSERT INTO t{number} (v) VALUES ($1) RETURNING tidemark.request_id($2), random()\0\0\0".encode()
+        )
         if isinstance(first := request(site, "none", UNNAME, *ways(parse, bind("a", change))["at once"]), str):
             not_staged(f"the first attempt got {first}")
         sql(admin, f"ALTER TABLE t{number} {change}")
