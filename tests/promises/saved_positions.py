@@ -136,7 +136,9 @@ def difference(at):
         for owner, site in ["AA", "AB", "BB", "CA", "GA", "GB", ("tables", "B")] + ["CC"] * ("C" in new):
             query = f"SELECT id, stamp FROM cells WHERE owner = '{owner}' ORDER BY 1"
             if owner == "tables":
-                query = "SELECT substr(relname, 6)::bigint, 0 FROM pg_class WHERE relname LIKE 'made%' AND relkind = 'r' ORDER BY 1"
+                query = (
+                    "SELECT substr(relname, 6)::bigint, 0 FROM pg_class WHERE relname LIKE 'made%' AND relkind = 'r' ORDER BY 1"
+                )
             wanted = sorted((cell, stamp) for (of, cell), stamp in cells.items() if of == owner and stamp is not None)
             if (found := patiently(new[site], query, 60)) != wanted:
                 return f"{at}: the rows of {owner} at {site} differ in {sorted(set(found) ^ set(wanted), key=str)[:5]}"
@@ -167,5 +169,7 @@ with tempfile.TemporaryDirectory() as tmp, contextlib.ExitStack() as stack:
     with ThreadPoolExecutor(3) as pool:
         differences = list(filter(None, pool.map(difference, chosen)))
     print(*differences, sep="\n")
-counts = f"{len(record)} commits, {sum(bool(it[1]) for it in faults)} faults of nodes and {sum(it[2] for it in faults)} of the store"
+counts = (
+    f"{len(record)} commits, {sum(bool(it[1]) for it in faults)} faults of nodes and {sum(it[2] for it in faults)} of the store"
+)
 verdict(differences, f"{len(chosen) - len(differences)} of {len(chosen)} positions equal the record, of {counts}")

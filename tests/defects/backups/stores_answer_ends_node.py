@@ -16,7 +16,9 @@ class Gateway(_s3.Store):
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.answer(200, b"<DeleteResult><Error><Key>x</Key><Code>AccessDenied</Code><Message>no</Message></Error></DeleteResult>")
+        self.answer(
+            200, b"<DeleteResult><Error><Key>x</Key><Code>AccessDenied</Code><Message>no</Message></Error></DeleteResult>"
+        )
 
     def do_DELETE(self):
         super().do_DELETE(), self.deleted.append(self.path)
