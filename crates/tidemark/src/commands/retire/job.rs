@@ -269,7 +269,8 @@ impl Job {
             self.load_request_ids(outlook).await?;
         }
         let has_sequel = step != RetirementStep::Seal || self.backup.is_none();
-        let mut request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel, warrants: None };
+        let mut request =
+            RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel, warrants: None };
         let (last, outrun) = (&mut request.retirement.last, self.outrun_by_backup(outlook));
         if step == RetirementStep::Seal && !outrun.is_empty() {
             let spec = PlacementSpec { restored_unaccepted: Some(outrun), ..last.placement.spec().clone() };
