@@ -13,26 +13,19 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | design 1 (one rule) | fixed in part | status_calls_saved_what_restore_refuses: a site's status goes by the restore's `Inventory::thread`. The cross-site `cover_former_owners` is not in it |
 | design 2, J24 | fixed | damaged_base_blocks_restore_from_sound_one: part, manifest, pruning, retire |
 | J23, L14 (copies) | fixed in part | copy_saves_over_backup_of_stopped_cluster. An up-to-date copy cannot be told from a move; a whole-disk clone is not noticed |
-| L14 (positions between a removal and the next bases) | open | not attempted; no script |
 | J33 | fixed for URL | two_restores_give_one_version. FOLDER is open: two_restores_of_folder_give_one_version |
-| L15, J27 | open | retire_leaves_out_saved_writes_of_cut_off_port; no fix tried |
 | L16 | fixed | earlier; retire_leaves_encrypted_rows_in_the_clear says OK |
 | J26 | fixed | earlier; by reading, `--check` says "undamaged, but incomplete" |
 | J25 | fixed | by c7c899aa, going by its script cut_short_retire_leaves_standby_empty |
-| L13, L28, J20, J47, J66 | open | not attempted; no new scripts |
 | time limits on a folder's listings | fixed | unit test in bucket.rs. Opening the folder has no limit |
 | lead: full store; uploads limited to 30 s | fixed | base_never_ends_in_full_or_slow_store |
 | lead: `up` exited 1 after `restore --no-start` | fixed by reading | the ports' reservation was dropped before the claim counted; no test hits the window |
 | lead: base older than its chain after a change of leader | fixed by reading | the proof rejects such a base; not staged |
 | lead: joining port undone and added again never saves | not reproduced | a port held at `announce` saved nothing in 30 s: it has no view until the change has settled (`Node::is_serving`), and then there is no undo |
-| leads: `--table` with `--without`, dropped tables' rows, staged `#1` files, DeleteObjects unwrap, percent in file://, PrivateTmp, hard links | open | not attempted |
 | for_update_shows_commit_that_is_lost, L8, J31 | fixed | Path deleted. Script OK; hot_sessions/handovers.rs |
 | write_in_block_misses_answered_write | fixed | Script OK |
 | new_row_version_misses_earlier_deletion | fixed | Script OK; promises/versions.rs; the simulator reruns reused short runs |
-| group_row_version_misses_other_members_deletion (new) | open | Script in open.txt. No fix tried |
 | booking_uses_late_row_after_its_closing, L1, J60 | fixed, but for one gap (open) | Script OK; replaced_plans/late_rows.rs. Gap: late lane, a round trip after the writer's failover; by reading, no script |
-| L27 | open, partly fixed | Writers allow for the measured lead (late_rows.rs). Asymmetric links, clock jumps, 6 s of silence and max_lag = 0 remain; no script |
-| J34, L29, L55, point 7's seeds | open | Not worked on |
 | ff8b3157 (copy changing its kind) | fixed | Both tests pass, and both fail with the fix switched off |
 | failover_to_older_file_stops_backup | fixed | its script. The log carries backup, await_holders, late_tables, outages, lanes, fences, leave_behind; only backup was tested across a failover |
 | feed_by_seq_skips_changes_of_new_history | fixed | its script; a_cursor_notices_that_the_data_folder_was_put_back_from_a_copy |
@@ -49,7 +42,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | cut_off_port_writes_by_replaced_function | fixed | its script in tests/defects/core; a DDL answered early by its statement_timeout still has only the WARNING (by reading) |
 | paused_node_refuses_plain_read | fixed | its script, a race: failed 1 of 4 runs before, passed 1 of 1 after |
 | awaited_write_skips_own_sites_node | fixed | its script; for groups' rows. A sole owner's own followers are still not awaited |
-| simulator seed 876 (Freshness, on a row) | open | fails in the same way with main's simulator of 07:46; not diagnosed |
 | view_is_refused_for_port_it_does_not_need | fixed | tests/defects/sql/view_is_refused_for_port_it_does_not_need.py |
 | condition_enters_with_that_is_used_twice | fixed | tests/defects/sql/condition_enters_with_that_is_used_twice.py |
 | scope_check_computes_owner_from_hidden_row | fixed | tests/defects/sql/scope_check_computes_owner_from_hidden_row.py |
@@ -57,7 +49,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | like_brings_back_row_that_except_removes | fixed | tests/defects/sql/like_brings_back_row_that_except_removes.py |
 | condition_splits_group_of_equal_values | fixed | tests/defects/sql/condition_splits_group_of_equal_values.py |
 | second_term_tells_of_row_that_view_hides | fixed | tests/defects/sql/second_term_tells_of_row_that_view_hides.py |
-| function_on_view_does_not_narrow_owners | open | rest of 7040b768's regression; script in open.txt |
 | L47 | fixed | in part: built again once the row is mended (engine/indexes.rs); CREATE INDEX still fails only for its site's first rows |
 | L20, J37 | no fix possible | by argument only: the count of calls depends on PostgreSQL's own plan |
 | J61 | fixed | many_deferred_keys_refuse_promised_rows.py; very wide keys, or a statement that also changes parents, can still reach the limit |
@@ -68,7 +59,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | heir_runs_schema_request_again | fixed | tests/defects/takeover/heir_runs_schema_request_again.py |
 | heir_runs_group_request_again | fixed | tests/defects/takeover/heir_runs_group_request_again.py |
 | restored_request_repeats_at_heir | fixed | tests/defects/takeover/restored_request_repeats_at_heir.py |
-| emptied_site_takes_new_format | open | expected failure; the fix on branch receipts-format works on real nodes, but 4 simulator tests failed with it |
 | heir_confirms_lost_write_to_group | fixed | its script; receipts and cuts, format 11 |
 | repeat_at_heir_doubles_surviving_effect | fixed | its script |
 | request_repeats_at_standby_that_trailed_a_holder | fixed | its script |
@@ -78,10 +68,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | lead: TRUNCATE names the retired home | fixed | retirement_leaves_advice_behind. The heir that is no admin site: not touched |
 | lead: group write lost with no second fault | fixed | takeovers.py, 51 random takeovers, 0 faults |
 | leads: standby amid a reseed drops all ids; group of one with its own standby | fixed by design, not staged | receipts with the record stay among the private rows and are gathered with them |
-| L19 | open | retire now names the ports that lose their standby (retirement_leaves_advice_behind); the duty does not pass to the heir. No script in open.txt |
-| accepted_loss_stops_site_for_good, L11, J2 | open | not attempted: needs a protocol by which a site takes its updates back. Still in open.txt |
-| repeat_gets_no_answer, L17, J35, J63 | open | read, not attempted. Still in open.txt |
-| L9, L10, L24-L26, L37, L38, J8, J28, J29, J42, J43, J51 | open | not reached |
 | retire_understates_loss_of_two_ports | fixed | tests/defects/backups/retire_understates_loss_of_two_ports.py, seen to fail before |
 | accept_shifts_sequence_steps | fixed | tests/defects/backups/accept_shifts_sequence_steps.py, seen to fail before |
 | retire_fails_amid_rolling_upgrade | fixed | tests/defects/backups/retire_fails_amid_rolling_upgrade.py, seen to fail before |
@@ -124,8 +110,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | each_reads_what_another_part_wrote | fixed | its script; journal/bugs/each_reads_what_another_part_wrote.md |
 | each_doubles_rows_that_function_reads | fixed | its script; journal/bugs/each_doubles_rows_that_function_reads.md |
 | password_with_hebrew_cannot_log_in | fixed | its script; journal/bugs/password_with_hebrew_cannot_log_in.md |
-| dumped_sequence_misses_values_kept_elsewhere | open | its script; journal/bugs/dumped_sequence_misses_values_kept_elsewhere.md |
-| each_limit_picks_other_rows_at_each_site | open | its script; journal/bugs/each_limit_picks_other_rows_at_each_site.md |
 | J77 | fixed | the test damages the log again if a write has mended it |
 | J78 | fixed in part | bugs/failed_command_got_another_try.md; three scripts still repeat a command |
 | J1, L5 | fixed | restore_without_a_port_breaks_constraints |
@@ -170,82 +154,157 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | load_stores_title_and_header_as_rows | fixed | its script |
 | load_takes_second_header_for_row | fixed | its script |
 | stale_statement_fails_after_bind | fixed | its script |
-| J3 | not reached | A node that was taken over fills its holders' memory with pieces that it never commits (680 MiB on a budget of 128); a restart does not free it |
 | J5 | not reached | With no fault, bookings in blocks collapse at peak: thousands refused, medians up to 8.6 s, and refusals that take seconds |
 | J6 | not reached | A repeat gets `55T05` or `40003`, not its first answer: if described with changed columns before its SET, if it had other answers midway, if its advisory lock is taken, or if the id kept no answers |
-| J7 | not reached | At a site whose clock has stalled (removed, but running), each long write keeps its memory for its 2 s, so refusals come after 32 to 43 s |
-| J9 | not reached | "Committed after its eager peer was cut off"; the peer was suspended, and the node asked had its store set aside |
-| J10 | not reached | Under `outages = "carry"`, a block loses three times with no fault |
-| J11 | not reached | A change of the schema took 4.3 s, against 4.1, while a site lost power |
-| J12 | not reached | A write with a 0.4 s timeout is answered 1.96 s after its commit, beside a crashing holder |
-| J13 | not reached | A node with any site's key makes another site's leader exit by claiming more of its stream, again for each new leader |
-| J14 | not reached | Two roles' endless loops that hold memory, or seven that compute, get other roles' large statements refused (`57014`) |
-| J15 | not reached | Beside a slow site, later small writes overtake a large one that waits for memory; it is refused after 17 s though it needs no other site |
-| J16 | not reached | A write's 15 s for memory start anew whenever the queue moves: 60 s in the script |
-| J17 | not reached | Changes of the schema wait behind others that all fail, for 6 to 9 s |
-| J18 | not reached | Beside a slow site, large writes, unique indexes and queued DDL wait 4 to 17 s, not 2. `defect waits_outlast_two_seconds` |
-| J19 | not reached | 150 guessers at a user's own address delay the right password by over 20 s |
-| J21 | not reached | Retiring a lost port raises `_version` and `seq` by 2^34, so kept changes give `55T04` |
-| J22 | not reached | Errors differ from PostgreSQL's: some DDL passes under an open cursor, a FOR loop left early fails on a later row, and failing constants give no error |
 | J30 | not reached | Without a standby, a lost port's request ids since its backup are gone even where a copy has their rows, so a repeat at the heir takes effect twice (X21) |
 | J38 | not reached | Beside a noisy neighbour, `bench dense --style mixed` tipped over and stayed so (22,238 shed, 1,970 `55T02`), and every style in blocks collapsed |
-| J39 | not reached | An older folder that names one voter: if that site is lost before all sites have run together, `retire` can never remove it |
 | J40 | not reached | Refusals with no fault: 2 of `55T02` in `mixed` on a quiet machine; 630 in `wide` while its lanes changed, on a starved host; over 1% at a lone cold site at 28,000 a second |
 | J41 | not reached | In long runs on 42 machines (earlier builds), unexplained bursts of `55T01` and `55T02`, and 21 slow seconds in 1,800. journal/past-runs-at-scale.md, journal/full-scale.md |
-| J44 | not reached | During an outage under `"carry"`, a new leader lifts its standing fences, so its replans are refused until the lost peer is back; a table's first write is refused too |
 | J46 | not reached | A port that becomes 500 ms slower got 1.6% of the others' bookings refused (`55T01`) |
-| J48 | not reached | Past the memory budget: a binary COPY row by one value; parameters held twice; a small node's floors |
-| J49 | not reached | A slow store or a slow machine keeps its node in the lead |
 | J50 | not reached | With `lanes = "on"` and exact reads of three partners, the late lane is overloaded and bookings are refused with no fault |
-| J52 | not reached | After a change of leader, an answer under `await_holders` or `await_standby`, or during a step of the placement, waits out its 1.8 s |
-| J53 | not reached | A looping long write holds up to 15 writers for a second, a fifth of the time |
-| J54 | not reached | A reseed can overflow a holder with less memory than its writer |
-| J55 | not reached | After the authority is replaced, a site that missed a change such as DROP ROLE gets it only from an admin site ("still open") |
-| J56 | not reached | A lying node can forge the streams that it relays (X32), draw a detour to itself and drop it, put an old key back, or replay sealed messages |
-| J57 | not reached | A role that is made an administrator keeps the connections that it opened with no client certificate |
-| J58 | not reached | A hostile writer makes others' messages over 16 KiB fail (`53200`); two roles take all threads for long reads; 15,400 unfinished logins held 639 MiB, past their share |
-| J59 | not reached | A last try can still lose: on a new key in a table with an eager peer, to a large COMMIT that is a last try too, or on an index's entry |
-| J62 | not reached | Timeouts overrun: a new leader does not know a prepared change's deadline, and a node that hears of a commit over 0.7 s late passes the 2 s |
-| J64 | not reached | A queued request over 64 KiB seldom survives a failover (`40003`), and a busy machine can cost a long write its one second |
 | J67 | not reached | Two lost sites judged by history; a loss while a port is added, or amid a large gathering, on real nodes; older folders killed in mid-change (tried by hand only) |
 | J68 | not reached | The review of the thrifty quorum left out five nodes and snapshot installs |
 | J69 | not reached | `tidemark suspend` (P149) and the rotation of secrets (P157) are "Not checked" in the ledger |
 | J70 | not reached | `bench --style orm` and `locking` report 33 to 58 stale plans under faults |
 | J71 | not reached | crates/tidemark/tests/interruptions.rs once reported a lost booking at an heir killed at the switch |
-| J72 | not reached | The model misses a gathering if the heir's leader has no view, and fails Serializability |
-| J73 | not reached | "Serves after its retirement", in the pause between two fetches of a snapshot; such a node does answer reads from old rows |
-| J74 | not reached | New seeds keep failing: 14 of 81,580 at a5c2d1e2, and 6 of 15,000 at 7c3033ae |
-| J75 | not reached | Two scripts of crates/simulator/tests/promises/many_ports.rs (slow disks; the last way cut) failed when the order of random draws changed |
-| J76 | not reached | `verify --reshape` failed once with four writes that "needed" a site that was split off; the cause is inferred |
 | J79 | not reached | Four scripts may never stage: `backup_lacks_survivors_row_beneath_reseed`, `coordinator_away_at_fence_stops_group`, `queued_long_writes_are_refused`, `role_without_rights_stops_writes` |
 | J80 | not reached | Most tests of several sites, and the simulator's SQL, run under the scope `'held'`, and the harness adds `--lost`, so they show nothing of the defaults |
 | J81 | not reached | tests/promises/carried.py allows `55T03` during any fault or change, which once hid a bug |
 | J82 | not reached | The simulator's check of the standby leaves out changes of the schema and large updates, and SQL clients never await it |
-| J83 | not reached | Nine promises were narrowed (P8, P22, P29, P30, P50, P64, P92, P96, P109), and `Mix::staged_wait` excuses lateness in three scripts |
 | J84 | not reached | P44's 500 ms grew by a round trip, with no planted mistake for the cap; six of 1,400 seeds in that run stopped at "a block keeps losing" (742ece62 may be the cure) |
 | J85 | not reached | The simulator seals entries 2 ms apart, and real nodes 4. Only seeds with up to four sites have the usual pace |
 | J86 | not reached | Fixes with no directed test: four spins of the leader, a dropped fence, outbidding of a prepared change, a scan beside a dropped table |
 | J87 | not reached | Still called open or broken, but fixed: `lost_far_setval_exhausts_site` (cccf5250; P89 in tests/promises/promises.md) and `second_loss_amid_gathering_empties_copy` (9eb17dcd; journal/changed-tests-judged.md) |
-| L30 | not reached | Memory grows without bound with each DDL or TRUNCATE; the catalog also keeps every name that a table has given up |
-| L31 | not reached | One full or hung disk stops a site of three |
-| L32 | not reached | A captured node fills other sites' memory, makes their leaders exit, and forges streams that it relays |
-| L33 | not reached | Two roles with endless statements starve everyone's large statements |
-| L34 | not reached | A valid write that computes for under a second gets `57014` for as long as its site is busy |
-| L35 | not reached | Statements wait far beyond 2 s (8.7 to 25.8 s in the scripts; 32 and 43 s in journal/unsettled.md), and small writes overtake a large one until it is refused |
-| L36 | not reached | `statement_timeout` is overrun by up to 1.8 s, or by a second for DDL under a new leader |
-| L39 | not reached | Disks fill during a long outage or an unfinished change |
-| L40 | not reached | A node can pass its memory budget and be killed |
-| L42 | not reached | psql gives the administrator's password to a captured node |
-| L43 | not reached | Guessers behind the same proxy keep a user out for as long as they go on |
-| L44 | not reached | One start with a clock far ahead moves every site's time for good; see also L13. docs/failures.md: "Positions do not tell the date"; docs/runbook-slow.md: "the alert then stays on" (b9eb1f92) |
-| L45 | not reached | An old machine that comes back can evict its replacement |
-| L46 | not reached | A committed large write or DDL leaves no audit line |
 | L48 | not reached | A `setval` is dropped with a WARNING, or with its refused transaction |
 | L49 | not reached | Failures that nobody has traced |
 | L50 | not reached | A write may commit later than 500 ms after a cut, and writes are refused beside a peer that is reachable |
-| L51 | not reached | Errors differ from PostgreSQL's, and a `FOR` loop that is left early fails on a row that it never needed |
-| L52 | not reached | A prompt block gets `53T01`, or no turn, and does not commit by its third try |
-| L53 | not reached | Valid statements are refused until someone repeats a command |
-| L54 | not reached | A site of three stops with one node dead and another restarted (docs/failures.md; X3, X4) |
-| L56 | not reached | A lost port's unsent writes are gone, and a sold slot can look free until rows are accepted (docs/lost-port.md; docs/backups.md, 477d30bc, bugs/backup_has_part_of_lost_members_transaction; P113 narrowed) |
-| L57 | not reached | A backup loses "The sign and payload of a NaN" (docs/backups.md; e6dd8cb1) |
+| retire_leaves_out_saved_writes_of_cut_off_port, L15, J27 | fixed | its script, now stricter; retire_leaves_lagging_copy_behind_backup. Not for torn, dropped or forked copies, rows of two lost writers, format 10, or a first run without --backup (docs, journal; no script) |
+| moved_cluster_never_saves_after_rehearsal, older_copy_saves_after_trim_and_restart | fixed | their scripts |
+| later_restore_has_lower_versions, two_restores_of_folder_give_one_version, J33, restore_before_widening_exhausts_sequence | fixed | their scripts |
+| L13 | fixed in part | restore_until_a_time_has_later_mistake; an error of up to `every` is open: restore_until_a_time_has_next_moment |
+| L14 (positions after a removal) | fixed | no_restore_just_after_removal; after a lost port it takes --without (run by hand) |
+| L28 | fixed in part | late_backup_brings_rows_without_ids, restore_confirms_request_that_was_in_doubt. Open: unfinished_restore_takes_writes; ids after `backup --without` not attempted |
+| L10 | open | backup_without_port_leaves_out_its_copies; no fix tried |
+| J20 | no fix possible | the existing argument in journal/bugs/backup_has_part_of_lost_members_transaction.md |
+| lead: id in doubt is confirmed after a restore | fixed | restore_confirms_request_that_was_in_doubt |
+| lead: segment fields lack the gate | not reproduced | they are optional; d253b174 and this program saved in turn to one format-10 backup, and both restored it (by hand) |
+| leads: --table with --without, staged #1 files, hard links | fixed | small_faults_of_continuous_backups |
+| lead: DeleteObjects unwrap | fixed | stores_answer_ends_node |
+| lead: percent in file:// | fixed | unit test in bucket.rs |
+| lead: PrivateTmp | fixed by reading | removed from the unit; not run under systemd |
+| lead: dropped tables' rows | not reproduced | they are written to the restored store, but were gone from its files at the first compaction |
+| J47 | open | measured: 200 MB caught up took 245 MiB in a restore. Pruning 600,000 objects not tried. No script |
+| J66 | open in part | saved_positions.py covers two lanes and minio; not the simulator, full load or an upgrade |
+| L57 | open | not attempted; pg_dump does the same. No script |
+| restore_amid_handover_lacks_copies | open | script in open.txt; also at the starting commit |
+| seen once | open | a `restore URL` ended with no message; restore_until_gives_ids_again hung for 900 s. Both at a load of about 200; causes unknown |
+| large_insert_loses_children_to_its_own_cascade | fixed | its script |
+| load_gives_groups_row_to_its_first_member | fixed | its script |
+| load_drops_rows_below_marker_as_footer | fixed | its script |
+| dumped_sequence_misses_row_moved_from_group | fixed | its script |
+| dump_has_default_that_postgresql_cannot_parse | fixed | its script |
+| jdbc_cannot_call_function | fixed | its script |
+| differences_from_postgresql_regression_suite | fixed | its script |
+| feed_key_differs_from_row | fixed | its script, for char(n); numeric(p, s) takes the same path. The interval case is the next line |
+| feed_key_loses_units_of_interval | open | a delete keeps only the stored key; a fix changes the log, the stream and the stored feed |
+| restore_keeps_hole_of_imported_key | fixed | its script: the restore of a folder finds the crossings in the rows |
+| earlier_imported_key_lets_parent_go | open | repeated with d253b174's import and an upgrade. The catalog does not mark such keys, and distrusting all old keys refuses plain deletes. Needs a scan at each site |
+| dumped_sequence_misses_values_kept_elsewhere | open | no new attempt; needs the sites to tell their counters |
+| block_inherits_compare_and_sets_lease | fixed | Its script |
+| group_row_version_misses_other_members_deletion | fixed | Its script. A deletion fences a key that inserts read |
+| feed_by_seq_misses_what_takes_no_number, L6 for a bare seq | no fix possible | The same call is right for one consumer and wrong for another; argument in its entry. Script stays in open.txt |
+| plain_booking_waits_after_one_lookup | fixed | Its script, and late_rows.rs. About eight bookings still wait, for the asking port only |
+| near_booking_waits_for_far_port | fixed for unchanged rows | Its script. Open: near_booking_of_changed_row_waits_for_far_port |
+| late lane just after a failover | fixed | lanes/new_leaders.rs; the case of a table that has just become late is by reading, with no test |
+| await_holders and own followers | fixed | awaited_write_skips_own_followers |
+| L27 | open | exact_reader_misses_write_behind_fast_clock. A worst-case lead was tried in the simulator and not kept |
+| L36, J62 (late commit) | open | wait_for_holders_overruns_timeout. Each answer at the deadline breaks P26 or C69; no fix tried |
+| J12 | open | By its description the same wait as L36. The seed was not rerun |
+| J62 (a prepared change's deadline under a new leader) | open | Not worked on; no script |
+| J52 | open | new_leader_warns_of_holders_that_have_write; no fix tried |
+| J44 | open | new_leader_cannot_replan_while_carrying; no fix tried |
+| L29 | fixed | a_pass_that_outlasts_every_leader_still_ends |
+| J34 | open | Not worked on; no script |
+| the two weaker tests | fixed | a_retry_that_sells_out_gets_its_fence_with_its_lease_by_default_too; handovers.rs asserts the exact answer |
+| restart_amid_store_outage_makes_gap | fixed | tests/defects/backups/restart_amid_store_outage_makes_gap.py: DEFECT on a2fb9647, OK with the fix |
+| site_without_backup_goes_unreported | fixed | tests/defects/backups/site_without_backup_goes_unreported.py: DEFECT on a2fb9647, OK with the fix |
+| slow_store_goes_unreported | fixed | tests/defects/backups/slow_store_goes_unreported.py: DEFECT on a2fb9647, OK with the fix |
+| call_in_written_block_misses_answered_write | fixed | tests/defects/core/call_in_written_block_misses_answered_write.py: DEFECT on a2fb9647, OK with the fix |
+| dead_follower_fails_awaited_standby | fixed | tests/defects/core/dead_follower_fails_awaited_standby.py: DEFECT on a2fb9647, OK with the fix |
+| new_cursor_is_refused_at_node_behind | fixed | tests/defects/core/new_cursor_is_refused_at_node_behind.py: DEFECT on a2fb9647, OK with the fix |
+| second_member_closes_group_row_unawaited | fixed | tests/defects/core/second_member_closes_group_row_unawaited.py: DEFECT on a2fb9647, OK with the fix |
+| true_seq_is_called_another_history | fixed | tests/defects/core/true_seq_is_called_another_history.py: DEFECT on a2fb9647, OK with the fix |
+| ecdsa_sha512_certificate_shuts_tools_out | fixed | tests/defects/guards/ecdsa_sha512_certificate_shuts_tools_out.py: DEFECT on a2fb9647, OK with the fix |
+| rotation_shows_healthy_sites_as_down | fixed | tests/defects/guards/rotation_shows_healthy_sites_as_down.py: DEFECT on a2fb9647, OK with the fix |
+| new_tables_cursor_is_refused_at_node_behind | open | script in open.txt; a cursor at a feed's start has no position, so a fix changes the cursor's format |
+| J13 | fixed | lying_node_stops_other_sites: claims need the writer's stamp (format 11, with certificates). A sibling is open: lying_node_stops_new_leader |
+| J3 | fixed | uncommitted_pieces_fill_memory: a holder bounds each writer's open pieces by its own budget (at least 320 MiB) |
+| L32 | open | Pieces and the false claim are fixed, as J3 and J13. Open: lying_node_stops_new_leader, and forged relays (README, no script). A larger writer now stalls a small holder's copies, where it overfilled it |
+| J54 | open | Not worked on. The reseed's overflow costs only time; the slow joins are speed work |
+| L41 | fixed | Earlier; promoted_session_needs_no_certificate was run again |
+| J57 | open | The promoted role is fixed (L41). Outside `deploy` there are no administrators' certificates, and a password alone cannot be enough: node_repeats_administrators_login.md. No script |
+| L42 | no fix possible | The client chooses what it tells a node that runs the attacker's code. Under `deploy` that password alone opens nothing: node_repeats_administrators_login says OK |
+| L46 | fixed | a_large_write_and_a_change_are_audited_once_before_they_commit; also a kill between commit and answer, before and after |
+| J55 | open | Read, not tried. In the README, no script. A replaced authority's signatures must not be believed; admin sites would have to sign old changes again |
+| J14, L33 | open | several_roles_keep_large_statements_waiting is an expected failure again, and P8 and P64 have their old words. No new attempt beyond the three in its entry |
+| J19, L43 | no fix possible | A login cannot be told from a guess before it is checked. wrong_passwords_lock_out_user is an expected failure again, and P109 has its old words |
+| J58 | open | one_role_holds_memory_for_messages (10 MB is refused; 1 MB passes beside two hostile roles). Two roles with 12 long reads each: not reproduced, a third's took 0.4 s. Unfinished logins: not tried |
+| L40 | open | small_node_passes_its_budget: 337 MiB on a budget of 128 |
+| J48 | open | The floors are small_node_passes_its_budget. Binary COPY and parameters held twice: not tried |
+| L30, L39 | open | Not tried. In the README, no script |
+| J56 | open | Not tried. In the README, no script |
+| L44 | no fix possible | fast_clock_moves_time_for_good is an expected failure: a site that is alone cannot tell a fast clock from downtime |
+| L53 | open | The view is fixed: the_grantees_of_a_definer_function_follow_a_view_that_it_reads. The foreign key is open: new_copy_needs_validate_constraint |
+| L55 | no fix possible | A port that is cut off must go on serving reads, and no news of a revocation can reach it. By argument only |
+| each_limit_picks_other_rows_at_each_site, each_deletes_row_that_another_part_orphaned, each_picks_owner_by_clock_in_condition, each_computes_shared_random_value_at_each_site | fixed | their scripts |
+| view_computes_value_before_its_guard, function_on_view_does_not_narrow_owners | fixed | their scripts; the second only for a role that may read the view's tables |
+| J22, L51 | fixed in part | loop_fails_on_row_it_never_reaches is fixed; cursor_and_record_errors_differ and planned_constants_do_not_fail are open |
+| next_heir_confirms_request_in_doubt | fixed | tests/defects/takeover/next_heir_confirms_request_in_doubt.py |
+| handed_over_request_repeats_after_groups_loss | fixed | tests/defects/takeover/handed_over_request_repeats_after_groups_loss.py |
+| backup_forgets_requests_known_by_receipt | fixed | tests/defects/backups/backup_forgets_requests_known_by_receipt.py |
+| backup_without_port_forgets_its_group_requests | fixed | tests/defects/backups/backup_without_port_forgets_its_group_requests.py |
+| retired_port_spoils_restore | fixed | tests/defects/backups/retired_port_spoils_restore.py |
+| L17 and J63: an id in a parameter | fixed | tests/defects/sessions/id_in_parameter_comes_too_late.py. No fix possible for a client that waits before it binds: it has sent no id |
+| J63: 55T06 after a migration | not reproduced | tests/defects/sessions/repeat_differs_in_delivery_and_types.py passes before and after |
+| J35 | no fix possible | journal/bugs/other_block_is_told_it_committed.md: so far it is the same bytes as a true repeat |
+| repeat_gets_no_answer, the rest of L17 | open | cases 1 to 3 have no fix; longer kept answers were not attempted (journal/bugs/repeat_gets_no_answer.md). Still in open.txt and the README |
+| J15 | fixed | long_waits::those_that_come_later_do_not_overtake_it |
+| J16 | fixed | long_waits::those_among_them_that_need_no_other_site_commit: 60 s to 5 s. The 15 s still start anew in a queue that moves |
+| J17 | fixed | long_waits::changes_that_cannot_commit_give_each_other_no_more_time (within 4 s) |
+| J18, L35 | no fix possible | for a large write, a unique index and a moving queue of DDL: waits_outlast_two_seconds, in open.txt. The rest is J15 to J17 |
+| J83 | fixed | only P50 (old words) and `Mix::staged_wait` (deleted) |
+| J7 | open | J16's fix also covers a wait for a stalled clock; its seeds were not rerun at their commits |
+| J9 | open | the check's mend was brought over from the shelf; its seed was not rerun at its commit |
+| J10 | open | a --carry seed of the same look (960051550) is traced and fixed; seed 1766 was not rerun |
+| J11, J76, J49 | open | not tried. J49 has a README line and no script |
+| J72 | open | the simulator now gathers only once the heir's leader has a view; its seeds were not rerun |
+| J73 | fixed | the check's error; --retire 960030999 fails on the shelf and passes there with the mend |
+| J74, the 28 seeds | open | all 28 repeat on the shelf. 14 are traced and pass there with fixes; 14 cost only time: journal/last-seeds.md |
+| the seven panics | fixed | the simulator's own; journal/bugs/simulator_panics_after_a_failure.md |
+| seeds 876, 731 | not reproduced | both pass. 876 was traced earlier (the check); 731 was not traced |
+| J75 | open | many_ports passes; another order of draws was not tried |
+| lead: the simulator trusts the product's account of a loss | open | in part: check_before_loss. `is_clean` after the loss, and the standby check's gaps, are left |
+| J59 | open | new key with an eager peer fixed (lanes::leases::..._needs_no_new_fence); the large COMMIT and the index's entry are left |
+| J64 | open | failover fixed (so_does_a_large_request_...); the busy machine is left |
+| L31 | no fix possible | one_full_disk_stops_site, in open.txt; argument in its journal entry |
+| L34, J53 (looping write) | no fix possible | long_write_is_refused_at_busy_site, in open.txt. J53's hot counter was not tried |
+| L52 | open | block_without_turn_keeps_losing, in open.txt; no attempt made |
+| J28, L26 (sales) | fixed | retired_port_believes_no_survivor.py, seen to fail before. Needs format 11 and secrets.pub. A port that reaches nobody: no fix possible |
+| L26 (advisory locks, replaced rows, logins at a retired port that reaches nobody) | open | not attempted; they now end as soon as it reaches any site. No script |
+| L24 | fixed | forgotten_lost_member_loses_write.py, seen to fail before |
+| L19 | fixed | retired_standby_leaves_port_unprotected.py, seen to fail before. A ward that is itself the heir only gets a warning. One copy until the fill ends: no fix possible, argued in its journal entry |
+| L25, J29 | fixed | rolled_back_site_serves_before_asking.py, seen to fail before. While cut off: no fix possible |
+| hung_node_denies_holding_gathered_copy | fixed | unit test an_earlier_view_calls_a_replaced_copy_withheld_... (replica.rs); not run without the fix, and the old seed was not rerun |
+| emptied_site_takes_new_format | fixed | its script, taken out of open.txt |
+| L9, J39 | fixed | unit test all_the_other_sites_decide_in_place_of_an_only_voter_that_is_lost; never staged on a real old folder |
+| L37, J43 | not reproduced; rest no fix possible | joining_site_is_lost_too_at_switch.py: naming both sites ends it. With fewer than half left: argued in removal_waits_for_joining_site.md |
+| L38 | open | only_admin_sites_loss_needs_restarts.py, in open.txt; designed, not built |
+| L45 | open | old_machine_evicts_its_replacement.py, in open.txt; needs a peer port that keeps two callers |
+| J51 | not reproduced | two deployed operator folders, with and without an undo (two_joining_sites_get_one_id.md) |
+| J21 | no fix possible | argument in lost_port_raises_numbers.md; P22, P29, P30 have their old words; expected failure in open.txt and README |
+| L54, L56 | no fix possible | journal/what-no-design-survives.md |
+| accepted_loss_stops_site_for_good, L11, J2 | open | not attempted again; still in open.txt |
+| J42 | not reproduced | idle_site_and_its_remover_are_lost.py: naming both retires them, with all rows |
+| J8 | open | not traced; its seed holds only at 7c3033ae |
+| leads on placement | open | the admin-site lead is fixed with J28; the rest were not tried |
+| staging of the five tests | fixed | sides take turns (journal/taking-turns.md); the four scripts passed 3 of 3 rounds pinned to two cores, the Rust test ran once |

@@ -10,7 +10,7 @@ weak too: an expected failure passes on any `DEFECT`, so `lost_port_raises_numbe
 | Keep them as bugs | The promises stay false, and nothing checks the rows. |
 | State them as limits | Nine promises get narrower: P8, P22, P29, P30, P50, P64, P92, P96 and P109. The four main ones are untouched. |
 
-We chose the last. [Limits](../docs/limits.md#limits-of-the-design) states each. Nothing in the program changed, so none is fixed.
+We chose the last. That has since been withdrawn: each is fixed, or a known issue again. The manual stated each. Nothing in the program changed, so none is fixed.
 
 ## The tests
 
