@@ -274,12 +274,12 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | J18, L35 | no fix possible | for a large write, a unique index and a moving queue of DDL: waits_outlast_two_seconds, in open.txt. The rest is J15 to J17 |
 | J83 | fixed | only P50 (old words) and `Mix::staged_wait` (deleted) |
 | J7 | open | J16's fix also covers a wait for a stalled clock; its seeds were not rerun at their commits |
-| J9 | open | the check's mend was brought over from the shelf; its seed was not rerun at its commit |
+| J9 | open | the check's mend was brought over from the shelved work; its seed was not rerun at its commit |
 | J10 | open | a --carry seed of the same look (960051550) is traced and fixed; seed 1766 was not rerun |
 | J11, J76, J49 | open | not tried. J49 has a README line and no script |
 | J72 | open | the simulator now gathers only once the heir's leader has a view; its seeds were not rerun |
-| J73 | fixed | the check's error; --retire 960030999 fails on the shelf and passes there with the mend |
-| J74, the 28 seeds | open | all 28 repeat on the shelf. 14 are traced and pass there with fixes; 14 cost only time: journal/last-seeds.md |
+| J73 | fixed | the check's error; --retire 960030999 fails on the shelved work and passes there with the mend |
+| J74, the 28 seeds | open | all 28 repeat on the shelved work. 14 are traced and pass there with fixes; 14 cost only time: journal/last-seeds.md |
 | the seven panics | fixed | the simulator's own; journal/bugs/simulator_panics_after_a_failure.md |
 | seeds 876, 731 | not reproduced | both pass. 876 was traced earlier (the check); 731 was not traced |
 | J75 | open | many_ports passes; another order of draws was not tried |

@@ -7,8 +7,8 @@
 **Cause.** Reading blamed `admit` in barrier.rs, for settling the value first. That was wrong. The barrier only kept the view from being merged, so its rows
 were hashed. A hashed source computed the key to look up before it tested its other conditions, with or without a view.
 
-**Fix.** A key that can fail is computed only if the earlier conditions hold that read no row of the source (`divide` in planner/input.rs).
+**Fix.** A key's error counts only if the earlier conditions hold that read no row of the source (`divide` in planner/input.rs).
 
-**Cost.** Those conditions are tested twice.
+**Cost.** None.
 
 **Test.** `tests/defects/sql/view_computes_value_before_its_guard.py`.

@@ -21,8 +21,8 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     sql(client := connect(sites["A"]), "SET statement_timeout = '60s'; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 30)")
     for text, expected in CASES:
         if (got := attempt(client, f"BEGIN; {text}")) != expected:
+            assert (text, expected) not in CASES[:2], f"{text} used to be refused"
             wrong.append(f"{text} gave {got}")
         sql(client, "ROLLBACK")
-        if (got := attempt(client, READ)) != ROWS:
-            wrong.append(f"{text} left {got}")
+        assert attempt(client, READ) == ROWS, text
 verdict(bool(wrong), "; ".join(wrong) or "the errors are PostgreSQL's")

@@ -16,5 +16,6 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     client = connect(sites["A"])
     sql(client, "CREATE FUNCTION inverse(integer) RETURNS integer IMMUTABLE LANGUAGE sql AS 'SELECT 1 / $1'")
     seen = {case: (attempt(client, case), attempt(client, case.replace("series(1, 0)", "series(1, 1)"))) for case in CASES}
+    assert all(none in ([], "22012") and one == "22012" for none, one in seen.values()), seen
     wrong = {case: got for case, got in seen.items() if got != ("22012", "22012")}
     verdict(bool(wrong), str(wrong or "22012, with or without a row to divide"))

@@ -132,7 +132,7 @@ impl Compiler<'_> {
         });
         (self.scopes, self.variables, self.parameters) = outer;
         // Whoever may read the view needs no privilege on its tables.
-        self.outlines.waived.extend(self.unit.requirements.drain(earlier_requirements..));
+        self.unit.waived.extend(self.unit.requirements.drain(earlier_requirements..));
         self.unit.requirements.push(Requirement::new(Privilege::Select, "view", &view.name, &view.grants));
         ((self.named_queries, self.in_named_query), self.view_widths) = (named, widths);
         compiled

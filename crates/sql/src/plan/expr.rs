@@ -61,6 +61,8 @@ pub enum Expr {
     Statement(Box<Expr>),
     /// True, unless computing the value fails.
     Settle(Box<Expr>),
+    /// The first, or NULL if that fails and the second does not hold.
+    Guarded(Box<[Expr; 2]>),
     /// Whether the role has these privileges.
     Permitted(Arc<[crate::role::Requirement]>),
     /// A part of a function that did not compile. As in PostgreSQL, that matters only once it is reached.
@@ -179,7 +181,9 @@ impl Expr {
             Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
                 std::slice::from_ref(one)
             }
-            Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) => &two[..],
+            Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) | Self::Guarded(two) => {
+                &two[..]
+            }
             Self::Member { operands, .. } | Self::Quantified { operands, .. } => &operands[..],
             Self::Slice(three) => &three[..],
             Self::Builtin(builtin) => &builtin.arguments,
@@ -198,7 +202,9 @@ impl Expr {
             Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
                 std::slice::from_mut(one)
             }
-            Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) => &mut two[..],
+            Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) | Self::Guarded(two) => {
+                &mut two[..]
+            }
             Self::Member { operands, .. } | Self::Quantified { operands, .. } => &mut operands[..],
             Self::Slice(three) => &mut three[..],
             Self::Builtin(builtin) => &mut builtin.arguments,

@@ -137,12 +137,14 @@ impl Data {
     }
 }
 
-/// A part of a statement that serves all its rows, and could come out otherwise in another run: it is volatile, or picks among ties.
+/// A part of a statement that could come out otherwise in another run: it is volatile, or picks among ties.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Chance {
     /// Its [`Select::outline`], unless it is a function or `VALUES`.
     pub query: Option<usize>,
     pub reads_tables: bool,
+    /// The columns of the queries around it that it reads.
+    pub outer: Vec<Slot>,
 }
 
 /// What a statement or a function needs from outside itself, and may do.
@@ -153,6 +155,8 @@ pub struct Unit {
     pub callees: Vec<Callee>,
     pub dependencies: Vec<Dependency>,
     pub requirements: Vec<Requirement>,
+    /// What a role would need in order to run the queries of the views itself.
+    pub waived: BTreeSet<Requirement>,
     pub tables: TableUses,
     pub writes: bool,
     pub has_volatile_call: bool,

@@ -145,6 +145,10 @@ impl Machine<'_> {
             Expr::Subquery(subquery) => self.memoized(subquery),
             Expr::Statement(expr) => self.with_snapshot(|machine| machine.value(expr)),
             Expr::Settle(value) => self.value(value).map(|_| true.into()),
+            Expr::Guarded(pair) => match self.value(&pair[0]) {
+                Err(crate::error::Error::Sql(_)) if !self.is_true(&pair[1])? => Ok(Value::Null),
+                outcome => outcome,
+            },
             Expr::Permitted(needs) => Ok(self.grantee.is_none_or(|it| it.check(needs.iter()).is_ok()).into()),
             Expr::Fail(error) => Err(error.clone().into()),
         }

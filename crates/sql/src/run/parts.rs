@@ -6,7 +6,7 @@ use tidemark_base::Access;
 use super::agreement::{Agreement, Subject};
 use crate::catalog::{Catalog, ReferentialAction, Table};
 use crate::error::{Result, unsupported};
-use crate::plan::{Chance, Conflict, Data, Expr, Insert, Plan, Select, Source, Write, WriteKind};
+use crate::plan::{Chance, Conflict, Data, Expr, Insert, Plan, Select, Source, Unit, Write, WriteKind};
 
 pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) -> Result {
     let refuse = |what: &str, hint| Err(unsupported(format!("{what} under `tidemark each`"), hint).into());
@@ -19,7 +19,9 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
     } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
         let hint = "Join it on the owner column, and not in a function; or first copy what you need to another table.";
         refuse("reading other owners' rows of a table that is written", hint)
-    } else if !plan.chances.iter().all(|chance| concerns_one_site(chance, write)) {
+    } else if plan.routines.iter().any(|(routine, _)| samples(&routine.unit))
+        || !plan.chances.iter().all(|chance| concerns_one_site(chance, write))
+    {
         let hint = "End each ORDER BY with the primary key's columns, and first store what is drawn once for all rows.";
         refuse("a volatile query, or a LIMIT, a DISTINCT ON or a window whose order may have ties,", hint)
     } else if matches!(&write.kind, WriteKind::Insert(insert) if !agrees_on_owners(write, insert, plan)) {
@@ -110,8 +112,15 @@ fn has_rows_of_tables(query: &Select) -> bool {
     }
 }
 
+fn samples(function: &Unit) -> bool {
+    function.has_volatile_call && function.chances.iter().any(|chance| chance.reads_tables)
+}
+
 fn concerns_one_site(chance: &Chance, write: &Write) -> bool {
-    chance.reads_tables && reads_only_its_share(write)
+    let row = write.row..write.row + write.table.columns.len();
+    let is_for_one_row = |slot| matches!(write.kind, WriteKind::Insert(_)) || row.contains(slot);
+    chance.outer.iter().any(is_for_one_row)
+        || chance.reads_tables && reads_only_its_share(write)
         || picks_within_owners(write)
             .is_some_and(|query| chance.query == Some(query.outline) || hands_on(query, chance))
 }

@@ -197,7 +197,7 @@ fn divide(placing: &Placing, is_own: &dyn Fn(&Expr) -> bool) -> (Vec<Expr>, Hash
                 // The key is computed before the rest is tested, though some of that may be there to keep it from failing.
                 let is_guard = |it: &&Expr| !never_fails(earlier) && !reads_row(it) && !it.is_volatile();
                 let guard = conjunction(rest.iter().filter(is_guard).cloned().collect());
-                let guarded = guard.map(|guard| Expr::Case(vec![guard, earlier.clone(), Expr::NULL]));
+                let guarded = guard.map(|guard| Expr::Guarded(Box::new([earlier.clone(), guard])));
                 keys.push([here.clone(), guarded.unwrap_or_else(|| earlier.clone())]);
             }
             None => rest.push(expr.clone()),

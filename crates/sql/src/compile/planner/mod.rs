@@ -94,11 +94,15 @@ impl Compiler<'_> {
             return Ok(());
         }
         select.picks_among_ties = ties::picks_among_ties(select);
-        let outer = self.planning.first_slot..select.first_slot;
-        let is_correlated = || select.exprs().any(|it| ties::slots_read(it).iter().any(|slot| outer.contains(slot)));
-        if (select.picks_among_ties || select.exprs().any(Expr::is_volatile)) && !is_correlated() {
-            let reads_tables = !self.outlines[select.outline].tables.is_empty();
-            self.unit.chances.insert(Chance { query: Some(select.outline), reads_tables });
+        let outline = &self.outlines[select.outline];
+        if select.picks_among_ties || outline.is_volatile || ties::picks_by_clock(select) {
+            let outer = self.planning.first_slot..select.first_slot;
+            let outer = select.exprs().flat_map(ties::slots_read).filter(|slot| outer.contains(slot)).collect();
+            self.unit.chances.insert(Chance {
+                query: Some(select.outline),
+                reads_tables: !outline.tables.is_empty(),
+                outer,
+            });
         }
         stack::with_stack(|| self.plan_with_semi_joins(select, wanted))?;
         postpone_volatile_outputs(select);

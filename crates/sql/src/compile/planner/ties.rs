@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use tidemark_value::Volatility;
+
 use crate::compile::terms::terms_of;
 use crate::plan::{Comparison, Expr, Part, Select, Slot, Source, Sources, WindowCall, WindowFunction};
 use crate::syntax::tree::FrameUnit;
@@ -21,6 +23,15 @@ pub fn picks_among_ties(query: &Select) -> bool {
                 !decides(pass.sort.iter().map(|key| &windows.inputs[key.index]), &windows.inputs, query, sources)
             })
         })
+}
+
+/// Whether it has a LIMIT, and an order that goes by the clock or a setting.
+pub fn picks_by_clock(query: &Select) -> bool {
+    let is_local = |part: &Expr| match part {
+        Expr::Builtin(it) => it.function.volatility == Volatility::Stable,
+        part => matches!(part, Expr::System(..)),
+    };
+    query.limit.is_some() && query.sort.iter().any(|key| query.outputs[key.index].has_part(&is_local))
 }
 
 fn tells_peers_apart(call: &WindowCall) -> bool {

@@ -28,8 +28,6 @@ const NEVER_SETTLED: Slot = Slot::MAX;
 /// Those of the statement being compiled.
 #[derive(Default)]
 pub struct Outlines {
-    /// What a role would need in order to run the queries of the views itself.
-    pub waived: BTreeSet<crate::role::Requirement>,
     all: Vec<Outline>,
     leaves: Vec<Rc<Leaf>>,
     /// The subqueries of the queries that are still being compiled.

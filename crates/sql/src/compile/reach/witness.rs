@@ -72,7 +72,7 @@ impl Derivation<'_, '_> {
         self.sees_hidden_rows = true;
         let term = self.condition(term);
         self.sees_hidden_rows = false;
-        let is_permitted = Expr::Permitted(compiler.outlines.waived.iter().cloned().collect());
+        let is_permitted = Expr::Permitted(compiler.unit.waived.iter().cloned().collect());
         Some(Expr::Case(vec![is_permitted, term?, Expr::Constant(true.into())]))
     }
 

@@ -130,6 +130,7 @@ impl Explainer<'_, '_, '_> {
             Expr::Subquery(_)
             | Expr::Call { .. }
             | Expr::Intrinsic(_)
+            | Expr::Guarded(_)
             | Expr::Permitted(_)
             | Expr::Fail(_)
             | Expr::Let(..)
