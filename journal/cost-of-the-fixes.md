@@ -19,6 +19,16 @@ Release builds now check for overflow, which is among that.
 An `orm` booking loads whole rows of other ports. It used to accept replaced ones, and [now waits](bugs/booking_uses_late_row_after_its_closing.md).
 That is the likely cause of the sixfold median; the fixes were not timed one by one.
 
+`53888c40`, with the second batch of fixes, was timed in the same way, by `bench dense --warmup 8 --seconds 12`. The replans' times were again not kept.
+In the first pair the host kept the cores waiting, for 20 and 32 s. No run had a stale plan, in about 2,600 bookings that were checked in each.
+
+| | `d253b174` | `53888c40` |
+| --- | --- | --- |
+| a booking's p99, in ms | 13.3, 11.7, 8.9 | 14.7, 14.9, 9.7 |
+| its p50 at SGSIN | 5.8, 3.8, 3.7 | 5.8, 3.8, 3.8 |
+| its p99.9 at SGSIN | 19.5, 22.6, 12.0 | 20.5, **72.1**, 21.4 |
+| the servers' CPU, in µs a transaction | 708, 624, 628 | 688, 632, 633 |
+
 ## Changed tests, as judged by readers who had not written them
 
 The Rust ones were only read. All were found as strict, but for these:
@@ -30,12 +40,20 @@ The Rust ones were only read. All were found as strict, but for these:
 | `two_releases.py` | One marked folder was enough. | It waits for all. |
 | `a_retry_that_sells_out_gets_its_fence_with_its_lease` | It declares its table late, so the defaults have no case. | It has a twin with the defaults. |
 | `hot_sessions/handovers.rs` | Its last assertion also accepts an error. | It asserts the exact answer. |
-| `a_damaged_or_missing_object_is_named_and_nothing_is_made` | It has no damaged manifest without a sound base. | Open. |
-| `earlier_releases_digest_is_no_edit` | It forges a digest, and runs no older program. | Open. |
+| `a_damaged_or_missing_object_is_named_and_nothing_is_made` | It has no damaged manifest without a sound base. | It has one now. |
+| `earlier_releases_digest_is_no_edit` | It forges a digest, and runs no older program. | `tests/stored` now has real folders of two releases. |
 | `joined_table_shows_row_that_view_hides` | Under today's plan both its queries fail alike, which shows little. | Open. |
 | `a_share_narrows_only_the_table_that_is_written` | A statement that had to succeed is now refused by `each`. | A cost of that fix. |
+| the simulator's `replaced_rows.rs` | A late-lane retry that commits at its lease's tick is dated from its request, whether or not it used an early row. | Open. |
+| its `has_suspended` | It accepts a suspension at the commit or the answer, and another member's word for an emptied node. | Kept: the old check was wrong. |
+| its `retiring.rs` | It excuses any unusable store, and SQL mixes no longer gather while the heir's leader lacks a view. | Open. |
+| `gatherings.rs` | A wait of 3 s drops the case of a source that restarts with a fresh tail. | Open. |
 
 ## What has had no independent attempt to break it
 
-`3b184807`, `cb438977`, `e371b138`, `44e7b550`, `e2e091c3`, `4237421f`, `50fed22f`, `f44ce8a2`, `63944fcd`, `8f7299c0`, `29e26e1e`, `eedbc027` and `ac53debd`.
-Each attempt on the other fixes found a regression, so expect some here. Seed 731, "a block keeps losing", failed before `3b184807` and passes after it; it was not traced.
+`3b184807`, `e371b138` and `e2e091c3` were read, and run only under general load. The commits after `53888c40`, which mend what the attempts on it found, have had none.
+Each attempt so far found a regression, so expect some there. Seed 731, "a block keeps losing", failed before `3b184807` and passes after it; it was not traced.
+
+## A real upgrade
+
+`tests/upgrade/from` took nine nodes under load from `d253b174` to `a2fb9647`, back, and forward through five faults. Its record of 5,033 acknowledged writes had no fault.
