@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
-use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed};
+use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{Caller, Draws, Engine, Error, Group, Notice, Rights, Severity, Tag, take_changed_rows};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
@@ -159,8 +159,9 @@ impl Run<'_> {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer, Error> {
-        // PostgreSQL refuses these even if they would change no row.
+        // PostgreSQL refuses these even if they would change no row. The engine refuses a part of `tidemark each`, once it has judged it.
         if call.read_only
+            && changed(call.settings.as_deref(), WRITE_OWNERS).is_none()
             && let Some(verb) =
                 call.statement.starts_with(&["INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER", "TRUNCATE"])
         {

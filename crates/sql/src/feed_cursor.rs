@@ -3,7 +3,8 @@
 use std::fmt;
 
 use ring::digest;
-use tidemark_base::{Fragment, Placement, Position, encoding};
+use tidemark_base::{Format, Fragment, Placement, Position, encoding};
+use tidemark_value::{Modifier, Type};
 
 use crate::catalog::Table;
 
@@ -21,20 +22,39 @@ pub struct FeedCursor {
     pub position: Position,
 }
 
-/// One owner's feed of one table, until the table is truncated or a site that could write those rows is lost.
+/// One owner's feed of one table, until the table is truncated, its keys are spelt otherwise, or a site that could write those rows is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct History(u64);
 
 impl History {
-    pub fn of(table: &Table, fragment: Fragment, placement: &Placement) -> Self {
+    pub fn of(table: &Table, fragment: Fragment, placement: &Placement, format: Format) -> Self {
         let floor = table.floor(fragment, placement);
-        Self::digest((table.made_by, table.rows_since, table.oid_serial(), fragment.owner.0, floor))
+        let history = Self::digest((table.made_by, table.rows_since, table.oid_serial(), fragment.owner.0, floor));
+        padded_keys(table, format)
+            .fold(history, |history, (at, width)| Self::of_bytes(&encoding::encode(&(history.0, at as u64, width))))
     }
 
     fn digest(parts: (Option<u64>, Option<i64>, u32, u16, u64)) -> Self {
-        let digest = digest::digest(&digest::SHA256, &encoding::encode(&parts));
+        Self::of_bytes(&encoding::encode(&parts))
+    }
+
+    fn of_bytes(bytes: &[u8]) -> Self {
+        let digest = digest::digest(&digest::SHA256, bytes);
         Self(u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes")))
     }
+}
+
+/// The key's columns that a feed pads with spaces or zeros, which a stored key lacks, each with its length or scale. All nodes
+/// spell a key alike, so there are none before format 11.
+pub fn padded_keys(table: &Table, format: Format) -> impl Iterator<Item = (usize, u32)> {
+    table.key.iter().filter(move |_| format >= Format::ELEVEN).filter_map(|&at| {
+        let column = &table.columns[at];
+        match (column.of.element().unwrap_or(column.of), column.modifier) {
+            (Type::Bpchar, Modifier::Length(length)) => Some((at, length)),
+            (_, Modifier::Numeric { scale: scale @ 1.., .. }) => Some((at, scale.unsigned_abs().into())),
+            _ => None,
+        }
+    })
 }
 
 impl FeedCursor {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Change, Changes, Format, Fragment, Operation, Position};
-use tidemark_value::{CastContext, SqlError, Value, json, key};
+use tidemark_base::{Change, Changes, Fragment, Operation, Position};
+use tidemark_value::{CastContext, SqlError, Value, json};
 
 use super::generator::Offer;
 use super::{Held, Machine};
 use crate::catalog::{Catalog, Privilege, Table, split_name};
 use crate::error::{Checked, Result, fail, sqlstate};
-use crate::feed_cursor::{FeedCursor, History};
+use crate::feed_cursor::{FeedCursor, History, padded_keys};
 use crate::role::Requirement;
 use crate::syntax::tree::Name;
 
@@ -60,8 +60,8 @@ fn start_again(message: String) -> SqlError {
 
 fn other_history(feed: &Feed) -> SqlError {
     start_again(format!("the cursor is not from this history of table {}", feed.table.name)).with_detail(
-        "It is for another table or owner, or the table has been replaced, truncated or restored, or its columns have \
-         changed, or a port has been lost.",
+        "It is for another table or owner, or the table has been replaced, truncated or restored, or its columns or \
+         the spelling of its keys have changed, or a port has been lost.",
     )
 }
 
@@ -140,7 +140,8 @@ impl<'run> Machine<'run> {
         }
         Ok(self.owner_named(owner).map(|owner| {
             let (fragment, placement) = (Fragment { table: table.id, owner }, self.access.placement());
-            let (history, floor) = (History::of(&table, fragment, placement), table.floor(fragment, placement));
+            let history = History::of(&table, fragment, placement, self.access.format());
+            let floor = table.floor(fragment, placement);
             Feed { fragment, history, floor, base: table.feed_base(owner) + floor, table }
         }))
     }
@@ -209,11 +210,8 @@ impl<'run> Machine<'run> {
             Operation::Delete => ("delete", true),
         };
         table.decode_key(&change.key, self.access.placement(), &mut row)?;
-        // A stored key lacks its padding and its scale. All nodes spell it alike, so those are put back only from format 11 on.
-        for &at in table.key.iter().filter(|&&at| !key::round_trips(table.columns[at].of)) {
-            if self.access.format() >= Format::ELEVEN {
-                row[at] = table.columns[at].modifier.apply(row[at].clone(), CastContext::Assignment)?;
-            }
+        for (at, _) in padded_keys(table, self.access.format()) {
+            row[at] = table.columns[at].modifier.apply(row[at].clone(), CastContext::Assignment)?;
         }
         // The key is made first, so that it reads the same for a delete, which has no stored columns.
         let object = |row: &[Value], columns: &mut dyn Iterator<Item = usize>| {

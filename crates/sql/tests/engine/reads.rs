@@ -195,3 +195,34 @@ fn a_change_of_columns_ends_cursors_from_format_11_on() {
         }
     }
 }
+
+#[test]
+fn a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise() {
+    // With no wider type, the step is the upgrade.
+    for (of, value, wider, is_respelt) in [
+        ("char(4)", "DRY", None, true),
+        ("char(4)[]", "{DRY}", None, true),
+        ("numeric(6,2)", "1.5", None, true),
+        ("numeric(6,2)", "1.5", Some("numeric"), true),
+        ("numeric(6,2)", "1.5", Some("numeric(9,2)"), false),
+        ("numeric(6)", "100", None, false),
+        ("numeric(6,-2)", "100", Some("numeric"), false),
+        ("varchar(4)", "DRY", None, false),
+        ("varchar(4)", "DRY", Some("text"), false),
+        ("int", "1", Some("bigint"), false),
+    ] {
+        let mut database = Database::new(&format!("CREATE TABLE t (port text, k {of}, PRIMARY KEY (port, k))"));
+        database.run(&format!("INSERT INTO t VALUES ('SGSIN', '{value}')")).unwrap();
+        let queries = ["key", "cursor"].map(|it| format!("SELECT {it} FROM tidemark.changes('t', 'SGSIN', 0, 1)"));
+        assert_eq!(database.answer(&queries[0]), database.answer("SELECT row_to_json(t) FROM t"), "{of}");
+        database.memory.format = tidemark_base::Format(if wider.is_some() { 11 } else { 10 });
+        let before = queries.each_ref().map(|query| database.answer(query));
+        database.memory.format = tidemark_base::Format::ELEVEN;
+        if let Some(wider) = wider {
+            database.run(&format!("ALTER TABLE t ALTER k TYPE {wider}")).unwrap();
+        }
+        for (query, before) in queries.iter().zip(before) {
+            assert_eq!(database.answer(query) != before, is_respelt, "{of} to {wider:?}: {query}");
+        }
+    }
+}

@@ -1,20 +1,24 @@
 //! `tidemark each`: one write at every site, each for its share of the owners. A group's rows are in one member's share.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use jiff::Timestamp;
-use tidemark_harness::{Failure, Outcome, Topology, Writer};
+use tidemark_harness::{Failure, Outcome, Target, Topology, Writer};
 use tidemark_sql::setting::{SCOPE, WRITE_OWNERS};
 use tidemark_sql::{Command, Statement, literal};
+use tokio::task::JoinSet;
 
 use crate::local::FolderArgument;
 use crate::output::say;
 
+const REFUSED: &str = "0A000";
 const NOT_READY: &str = "55000";
 const ALREADY_COMMITTED: &str = "55T05";
 /// A site keeps a request id for a day. This leaves time for the retries of a run.
 const RESUMABLE_SECONDS: i64 = 24 * 3600 - 300;
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,6 +34,13 @@ pub struct Arguments {
     resume: Option<String>,
 }
 
+struct Part<'topology> {
+    site: &'topology str,
+    target: Target,
+    owners: String,
+    sql: String,
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let [Statement { text, command: Command::Engine }] = tidemark_sql::split(&arguments.sql)?[..] else {
         return Err(anyhow!("give one INSERT, UPDATE or DELETE; for several, run `tidemark each` once for each"));
@@ -41,17 +52,25 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let id = run_id(arguments.resume, &(String::from_iter(shares) + text), Timestamp::now().as_second())?;
     say!("Run {id}");
     let targets = topology.sites.iter().map(|site| endpoints.direct(site)).collect::<anyhow::Result<Vec<_>>>()?;
-    let mut runs = Vec::new();
+    let mut parts = Vec::new();
     for (site, target) in topology.sites.iter().zip(targets) {
-        let (owners, mut writer) = (share_of(site, &topology).join(", "), Writer::new(target, 0));
+        let owners = share_of(site, &topology).join(", ");
         let sql = format!("SET LOCAL {SCOPE} = 'all'; SET LOCAL {WRITE_OWNERS} = {}; {text}", literal(&owners));
-        let request_id = format!("tidemark each {id}");
         // A site that has handed its rows over has no share.
         if !owners.is_empty() {
-            let topology = topology.clone();
-            let run = async move { (write(&mut writer, &topology, &request_id, &sql).await, writer.is_in_doubt()) };
-            runs.push((site, owners, tokio::spawn(run)));
+            parts.push(Part { site, target, owners, sql });
         }
+    }
+    if let Some((site, failure)) = first_refusal(&parts).await? {
+        say!("{site}: refused, with no effect: {failure}");
+        return Err(anyhow!("{site} refuses the statement, so this command ran it at no site"));
+    }
+    let mut runs = Vec::new();
+    for Part { site, target, owners, sql } in parts {
+        let (mut writer, topology, request_id) =
+            (Writer::new(target, 0), topology.clone(), format!("tidemark each {id}"));
+        let run = async move { (write(&mut writer, &topology, &request_id, &sql).await, writer.is_in_doubt()) };
+        runs.push((site, owners, tokio::spawn(run)));
     }
     let mut failed = Vec::new();
     for (site, owners, run) in runs {
@@ -59,7 +78,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             (Ok(outcome), _) => outcome.tag,
             (Err(failure), _) if failure.code() == ALREADY_COMMITTED => "done before".to_owned(),
             (Err(failure), is_in_doubt) => {
-                failed.push(site.as_str());
+                failed.push(site);
                 format!("{}: {failure}", if is_in_doubt { "outcome unknown" } else { "failed, with no effect" })
             }
         };
@@ -71,6 +90,28 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         failed.join(", ")
     );
     Ok(())
+}
+
+/// Nodes of two releases may judge a statement differently, and any node may lead by the time that its part comes. So all are
+/// asked first, in a READ ONLY block: there a node gives its verdict, and then fails before it reads a row.
+async fn first_refusal<'topology>(parts: &[Part<'topology>]) -> anyhow::Result<Option<(&'topology str, Failure)>> {
+    let mut verdicts = JoinSet::new();
+    for (at, part) in parts.iter().enumerate() {
+        for node in 0..part.target.addresses.len() {
+            let target = part.target.clone();
+            let sql = format!("BEGIN READ ONLY; SET LOCAL tidemark.max_lag = 0; {}", part.sql);
+            let ask = async move { target.connect_to(node).await?.query(&sql).await };
+            verdicts.spawn(async move { (at, tokio::time::timeout(VERDICT_TIMEOUT, ask).await) });
+        }
+    }
+    while let Some(verdict) = verdicts.join_next().await {
+        if let (at, Ok(Err(failure))) = verdict?
+            && failure.code() == REFUSED
+        {
+            return Ok(Some((parts[at].site, failure)));
+        }
+    }
+    Ok(None)
 }
 
 /// Only the site that did a part knows of that, and only for a day. So an id has the time of its run, and a checksum that
