@@ -1,9 +1,10 @@
 //! What the leader tells the audit log before a transaction commits. The client's node says how it ended, but may die first.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
-use crate::{Guard, Input, Program, Report, Statement};
+use crate::{Call, Guard, Input, Program, Report, Statement};
 
 /// A transaction that writes this many rows is audited.
 const LARGE_WRITE_ROWS: u64 = 1000;
@@ -19,9 +20,29 @@ pub(crate) struct Audit {
     told: Mutex<VecDeque<(u64, usize)>>,
 }
 
+/// The calls of a program that are rolled back to a savepoint, in order.
+struct Undone(Vec<Range<usize>>);
+
+impl Undone {
+    fn of(calls: &[Call]) -> Self {
+        let mut ranges: Vec<Range<usize>> = Vec::new();
+        for (call, end) in calls.iter().zip(1usize..) {
+            let Some(nesting) = call.nesting.filter(|nesting| nesting.calls_undone > 0) else { continue };
+            let start = end.saturating_sub(nesting.calls_undone);
+            ranges.truncate(ranges.partition_point(|range| range.start < start));
+            ranges.push(start..end);
+        }
+        Self(ranges)
+    }
+
+    fn has(&self, call: usize) -> bool {
+        self.0.get(self.0.partition_point(|range| range.end <= call)).is_some_and(|range| range.contains(&call))
+    }
+}
+
 /// What a run has written so far.
-#[derive(Default)]
 pub(crate) struct Written {
+    undone: Undone,
     pub has_rows: bool,
     rows: u64,
     /// See [`Report::large_writes`].
@@ -34,8 +55,15 @@ pub fn is_large_write(rows: u64, rows_in_transaction: u64) -> bool {
 }
 
 impl Written {
+    pub fn new(calls: &[Call]) -> Self {
+        Self { undone: Undone::of(calls), has_rows: false, rows: 0, large: Vec::new() }
+    }
+
     pub fn note(&mut self, call: usize, guard: &Guard) {
         self.has_rows |= guard.has_written_rows;
+        if self.undone.has(call) {
+            return;
+        }
         self.rows += guard.rows_written;
         if is_large_write(guard.rows_written, self.rows) {
             self.large.push((call, self.rows));
@@ -50,13 +78,14 @@ impl Audit {
 
     /// `report` is of a run that may commit.
     pub fn note(&self, program: &Program, report: &Report) {
-        let mut is_new = None;
+        let (mut is_new, undone) = (None, Undone::of(&program.calls));
         for (index, call) in program.calls.iter().enumerate() {
             let place = report.large_writes.binary_search_by_key(&index, |&(call, _)| call);
             let rows = place.ok().map(|place| report.large_writes[place].1);
             let is_sent = matches!(call.input, Input::Parameters(_) | Input::Copy(_));
             if is_sent
                 && (rows.is_some() || call.statement.changes_schema())
+                && !undone.has(index)
                 && *is_new.get_or_insert_with(|| self.remember(program))
             {
                 let user = program.identity.as_ref().map_or(&self.founder, |identity| &identity.name);

@@ -36,7 +36,7 @@ impl Run<'_> {
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::with_capacity(1), 0);
         let (mut draws, mut shortfalls, mut asides) = (Draws::new(&program.filled_stocks), Vec::new(), Vec::new());
-        let mut written = crate::audit::Written::default();
+        let mut written = crate::audit::Written::new(&program.calls);
         let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
             Ok(grantee) => grantee,
             Err(error) => return Ok(Report::failed(error)),

@@ -148,6 +148,23 @@ fn a_large_write_and_a_change_are_audited_once_before_they_commit() {
 }
 
 #[test]
+fn what_a_savepoint_has_undone_is_not_audited_as_about_to_commit() {
+    let cluster = start("[sites]\nA = 1\n");
+    let mut chief = log_in(&cluster, "A-1", "chief");
+    let insert =
+        |name, from, to| format!("INSERT INTO notes SELECT 'A', {name}, '' FROM generate_series({from}, {to}) {name}");
+    let (first, undone, last) = (insert("early", 1, 900), insert("undone", 901, 1100), insert("later", 901, 1700));
+    for statement in ["BEGIN", &first, "SAVEPOINT s", &undone, "ROLLBACK TO s", &last] {
+        chief.query(statement).replies();
+    }
+    chief.check("COMMIT", "COMMIT; idle");
+    let log = log(&cluster, "A-1");
+    let lines =
+        Vec::from_iter(log.lines().filter(|line| line.contains("may commit") && line.contains("a large write")));
+    assert!(matches!(lines[..], [it] if it.contains("later") && it.contains("rows_in_transaction=1700")), "{lines:?}");
+}
+
+#[test]
 fn statements_are_logged_as_the_cluster_the_role_and_the_session_ask() {
     let cluster = start("[sites]\nA = 1\n");
     let logged = |parts: &[&str]| check_line(&cluster, "A-1", &[&["tidemark::statement"], parts].concat());

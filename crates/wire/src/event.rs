@@ -150,7 +150,7 @@ pub enum Event {
     KeyStream {
         #[n(0)]
         key: StreamKey,
-        /// Whether it comes with [`Self::Found`], so that no disk has the stream without the key.
+        /// Whether it comes as the site begins its work, when every other site has said that it has nothing under another key.
         #[n(1)]
         is_from_start: bool,
     },

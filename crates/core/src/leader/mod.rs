@@ -263,7 +263,7 @@ impl Leader {
     pub fn handle_ping(&mut self, host: &mut Host, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
         let is_genuine =
             self.pending.frontier.inbox(from.site).stream_id.is_none_or(|stream_id| stream_id == ping.stream_id);
-        self.recognition.hear(host.now, from.site, ping, &host.replica.state.frontier)?;
+        self.recognition.hear(host.now, from.site, ping, &host.replica.state)?;
         if !is_genuine {
             // Our pings tell it what is wrong, though they echo none of its own.
             self.contacts.keep_pinging(host.now, from.site);
@@ -276,6 +276,13 @@ impl Leader {
         ping.lanes.iter().for_each(|choice| self.adopt(host, choice));
         self.scheduler.note_ping(from.site);
         self.schema.note_adopted_at(from.site, ping.schema);
+        // Whichever leader it answers: old disks have old terms, and their leader's pings are never echoed.
+        let state = &host.replica.state;
+        if let Some(reply) = ping.reply.as_ref().filter(|it| it.progress.stream_id.is_some())
+            && reply.progress.stream_id == state.frontier.stream_id
+        {
+            self.sender.check_progress(from.site, &reply.progress, &state.outbox);
+        }
         let Some(progress) = self.contacts.hear(host.now, host.time, from, ping) else { return Ok(()) };
         self.hear_placement(host, from.site, &ping.placement);
         self.canvass.hear(from.site);

@@ -100,7 +100,9 @@ static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
 
 impl Inbox {
     pub(super) fn receive_through(&mut self, through: StreamNumber, tenure: Option<Tenure>, stamp: Option<Stamp>) {
-        if through > self.received || through == self.received && self.tenure.is_none() {
+        // What this site logs in the writer's name has neither, and must not erase the stamp of a reseed.
+        let says_more = self.tenure.is_none() && (tenure.is_some() || stamp.is_some());
+        if through > self.received || through == self.received && says_more {
             if let Some(ended) = self.tenure.filter(|&ended| Some(ended) != tenure) {
                 self.earlier_tenures.rotate_right(1);
                 self.earlier_tenures[0] = Some((ended.0, self.received.0));
@@ -256,5 +258,20 @@ fn is_due(placement: &Placement, writer: SiteId, site: SiteId, fragment: Fragmen
             let has_copy = placement.held_before_loss(site, fragment) || placement.is_leftover(site, fragment);
             placement.is_sealed_site(writer) && (is_inherited || has_copy)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stamp_of_a_reseed_stays_until_the_writer_sends_another() {
+        let mut inbox = Inbox::default();
+        inbox.receive_through(StreamNumber(5), None, Some(Stamp(1)));
+        inbox.receive_through(StreamNumber(5), None, None);
+        assert_eq!(inbox.stamp, Some(Stamp(1)));
+        inbox.receive_through(StreamNumber(5), Some(Tenure(9)), Some(Stamp(2)));
+        assert_eq!((inbox.tenure, inbox.stamp), (Some(Tenure(9)), Some(Stamp(2))));
     }
 }

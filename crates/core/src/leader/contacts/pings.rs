@@ -85,15 +85,19 @@ impl Contacts {
     pub fn hear<'a>(&mut self, now: Moment, time: NetworkTime, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
         let assured_for = self.context.tuning.timeouts.assurance();
+        let usual_gap = self.context.tuning.timeouts.heartbeat * 5 / 2;
         let contact = self.sites.entry(from.site).or_default();
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
+            // Its site may be back on old disks, and can learn that only from a ping.
+            if ping.wants_reply && contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) >= usual_gap) {
+                self.due.insert(from.site);
+            }
             return None;
         }
         let is_new_leader = previous.is_none_or(|(term, _)| term < ping.term);
         let is_calling = ping.wants_reply && !contact.is_active(now);
         // After a break, as when a detour has been found, its writes may be close to being refused.
-        let usual_gap = self.context.tuning.timeouts.heartbeat * 5 / 2;
         let ends_break = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) >= usual_gap);
         if is_new_leader || is_calling || ends_break && ping.wants_reply {
             self.due.insert(from.site);

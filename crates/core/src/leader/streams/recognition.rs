@@ -16,7 +16,7 @@ use tidemark_wire::message::Ping;
 use crate::DiskError;
 use crate::context::Context;
 use crate::remains::advice_on_lost_disks;
-use crate::site::Frontier;
+use crate::site::{Frontier, SiteState};
 
 pub(in crate::leader) struct Recognition {
     context: Arc<Context>,
@@ -75,10 +75,10 @@ impl Recognition {
         self.awaited.iter().copied()
     }
 
-    /// Takes in what `site` remembers of this one. `committed` is this site's committed frontier.
-    pub fn hear(&mut self, now: Moment, site: SiteId, ping: &Ping, committed: &Frontier) -> Result<(), DiskError> {
+    /// Takes in what `site` remembers of this one. `committed` is this site's committed state.
+    pub fn hear(&mut self, now: Moment, site: SiteId, ping: &Ping, committed: &SiteState) -> Result<(), DiskError> {
         // Until its own stream id is committed, this may be a first leader that has been replaced.
-        let Some(own) = committed.stream_id else { return Ok(()) };
+        let Some(own) = committed.frontier.stream_id else { return Ok(()) };
         let (known, placement) = (ping.acquaintance, &ping.placement);
         self.is_recognized |= known.stream_id == Some(own);
         if self.is_waiting() {
@@ -86,7 +86,12 @@ impl Recognition {
                 // A site that is to join a running cluster must not begin on its own, but as part of the change that adds it.
                 let is_founded_alike =
                     placement.step.is_none() && placement.number == self.context.placement().spec().number;
-                if is_founded_alike || self.context.step().is_some() {
+                // Disks from before the site began have its stream id too. It must not begin twice, under a second key.
+                let has_no_more = match &ping.reply {
+                    Some(reply) => reply.progress.accepted <= committed.outbox.last,
+                    None => known.stream_id.is_none(),
+                };
+                if has_no_more && (is_founded_alike || self.context.step().is_some()) {
                     self.awaited.remove(&site);
                     self.first_format = self.first_format.min(known.first_format);
                 }

@@ -104,7 +104,8 @@ impl Sender {
         self.recent.push(index, record);
     }
 
-    pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
+    /// Whether `progress` fits this site's stream. If it proves records that the site lacks, the site is in doubt.
+    pub fn check_progress(&mut self, holder: SiteId, progress: &Progress, outbox: &Outbox) -> bool {
         // The site may have made as many records again before it hears from the holder.
         let is_forked = progress.accepted <= outbox.last
             && progress.tenure.zip(outbox.tenure_of(progress.accepted)).is_some_and(|(theirs, ours)| theirs != ours);
@@ -119,7 +120,11 @@ impl Sender {
                 );
             }
         }
-        if is_forked || progress.accepted > outbox.last || progress.confirmed > progress.accepted {
+        !is_forked && progress.accepted <= outbox.last && progress.confirmed <= progress.accepted
+    }
+
+    pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
+        if !self.check_progress(holder, progress, outbox) {
             return;
         }
         let is_new = !self.cursors.contains_key(&holder);
