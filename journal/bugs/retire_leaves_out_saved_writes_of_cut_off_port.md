@@ -13,7 +13,7 @@ Class: loss
 1. Before the removal, `retire` reads the port's own writes from where the stalled copies end. If some are to copied rows, the sealing marks those owners as
    `outrun`, a state that a second loss already had. Their copies then stay closed after the gathering.
 2. The gathering fixes each copy's `Cut`. The versions that it does not cover are put on top as they were stored, by `tidemark.restore_writes`. No survivor can have
-   written such a row since, as every write reads its row first. The usual mending then makes the indexes, and tries the constraints.
+   written such a row before the removal, as every write reads its row first. For a later write, see `last_writes_undo_mend.md`. The usual mending then makes the indexes, and tries the constraints.
 3. Ids whose rows are now all there lose their provenance, or their repeats would get `55T07`.
 
 Loading by SQL was rejected: swapped unique values and cascades need an order that a list of final rows does not have. So was replacing the owner's rows by

@@ -80,6 +80,12 @@ pub trait Access {
         Ok(false)
     }
 
+    /// Where the row at `key` was last written or deleted. This is a read. A deletion is soon forgotten, unless the site
+    /// [may yet get older writes](Placement::may_get_last_writes).
+    fn last_written(&mut self, key: &[u8]) -> Result<Option<Position>, Stop> {
+        Ok(self.get(key)?.map(|row| row.position))
+    }
+
     /// The value that this node has at `key`, which may be out of date. This is no read: it never waits, and nothing is
     /// promised for it. It may choose between ways to an answer, but must not bear on the answer.
     fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {

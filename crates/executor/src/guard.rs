@@ -197,6 +197,10 @@ impl Access for Guard<'_> {
         Ok(is_past)
     }
 
+    fn last_written(&mut self, key: &[u8]) -> Result<Option<Position>, Stop> {
+        in_storage(|| self.inner.last_written(key))
+    }
+
     fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
         in_storage(|| self.inner.peek(key))
     }

@@ -26,6 +26,11 @@ impl Writer {
         self.insist(Some(request_id), sql, copy).await.map(drop)
     }
 
+    /// The same for a query that writes. A repeat gets the first answer.
+    pub async fn call(&mut self, request_id: &str, query: &str) -> Result<Outcome, Failure> {
+        Ok(self.insist(Some(request_id), query, &[]).await?.outcomes.pop().unwrap_or_default())
+    }
+
     /// Tells whether that write would succeed now. It has no effect.
     pub async fn rehearse(&mut self, sql: &str, copy: &[u8]) -> Result<(), Failure> {
         self.insist(None, &format!("BEGIN; SET CONSTRAINTS ALL IMMEDIATE; {sql}; ROLLBACK"), copy).await.map(drop)

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 
 use super::{Loss, Placement, PlacementSpec};
-use crate::{LayoutId, OwnerId, Position};
+use crate::{LayoutId, OwnerId, Position, SiteId};
 
 /// By lane: the last update that a survivor has had of a stream, where the format in force tells that.
 ///
@@ -50,7 +50,7 @@ impl PlacementSpec {
 
 impl Placement {
     /// Whether the gathered copy of `part` is closed, and lacks exactly those writes of one lost site that its [`Cut`] does not
-    /// cover. Nobody can have written those rows since, so a backup's versions of them can be put on top.
+    /// cover. A backup's versions of those rows can be put on top, unless an administrator has mended them since.
     pub fn can_be_continued(&self, part: (LayoutId, OwnerId)) -> bool {
         let key = self.listed(part);
         let [loss] = Vec::from_iter(self.spec.losses().filter(|it| it.holders.contains_key(&key)))[..] else {
@@ -59,6 +59,14 @@ impl Placement {
         let end = loss.source(key).and_then(|source| loss.ends.as_ref()?.get(&source));
         let is_plain = [key, part].iter().all(|&it| loss.follows_stream(it)) && !loss.spread.contains_key(&key);
         end.is_some_and(|it| it.is_clean && !it.is_filled) && is_plain && !loss.is_whole(key)
+    }
+
+    /// Whether `site` writes a copy that [can be continued](Self::can_be_continued).
+    pub fn may_get_last_writes(&self, site: SiteId) -> bool {
+        self.spec.losses().any(|loss| {
+            let mut written = loss.holders.keys().filter(|part| self.writers(part.1).contains(&site));
+            written.any(|&part| self.cut(loss.site, part).is_some() && self.can_be_continued(part))
+        })
     }
 }
 

@@ -82,6 +82,14 @@ impl Access for Run<'_> {
         Ok(true)
     }
 
+    fn last_written(&mut self, key: &[u8]) -> Result<Option<Position>, Stop> {
+        if let Some(row) = self.get(key)? {
+            return Ok(Some(row.position));
+        }
+        self.spend(GET_UNITS)?;
+        Ok(self.rows.get(key, self.at).map_err(|error| self.fail(error))?.map(|deletion| deletion.position))
+    }
+
     fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
         if let Some(own) = self.writes.get(key) {
             return Ok(own.map(|row| row.value));

@@ -273,7 +273,8 @@ impl SiteState {
 
     fn collect_garbage(&mut self, placement: &Placement, collection: &GarbageCollection, batch: &mut Batch) {
         self.outbox.collect_garbage(collection, &mut batch.records);
-        let unsettled_from = match is_filling(placement, self.frontier.site()) {
+        let site = self.frontier.site();
+        let unsettled_from = match is_filling(placement, site) || placement.may_get_last_writes(site) {
             true => Position::MIN,
             false => self.outbox.unsettled_from().min(self.installs.oldest()),
         };

@@ -35,7 +35,7 @@ impl Compiler<'_> {
             ("restore_request_ids", 3) if is_ours => {
                 (Operation::RestoreRequestIds, &[Type::Text, names, Type::Bytea.array()?], Type::Void)
             }
-            ("restore_writes", 2) if is_ours => (Operation::RestoreWrites, &[Type::Bytea.array()?; 2], Type::Void),
+            ("restore_writes", 3) if is_ours => (Operation::RestoreWrites, &[Type::Bytea.array()?; 3], Type::Int8),
             _ if !is_builtin_schema(&call.name) => return Ok(None),
             ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
             ("currval", 1) => (Operation::CurrentValue, &[Type::Text], Type::Int8),

@@ -4,18 +4,25 @@
 //! [mended](crate::mending) afterwards.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Format, Fragment};
+use tidemark_base::{Access, Format, Fragment, Position};
 use tidemark_value::{SqlError, Value};
 
 use super::require_administrator;
 use crate::catalog::Catalog;
 use crate::error::Result;
 
-/// `tidemark.restore_writes(keys, values)`. NULL deletes. What is no row of a table that still exists is passed over.
-pub fn restore(keys: &[Value], values: &[Value], access: &mut dyn Access) -> Result<Value> {
+/// `tidemark.restore_writes(keys, values, positions)`. NULL deletes. What is no row of a table that still exists is passed over.
+///
+/// Each position is that of the row's first write which the copy lacks. A row that another site has written or deleted after that
+/// stays as it is. Returns how many of those differ from the backup.
+pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &mut dyn Access) -> Result<Value> {
     require_administrator(access)?;
     let tables = Catalog::new(access).tables()?;
-    for (key, value) in keys.iter().zip(values) {
+    let mut kept = 0;
+    for (index, (key, value)) in keys.iter().zip(values).enumerate() {
+        let position = positions.get(index).and_then(bytes_of).and_then(|it| it.try_into().ok());
+        let position =
+            Position::from_bytes(position.ok_or_else(|| SqlError::invalid_parameter("each key needs a position"))?);
         let is_closed = |key: &[u8]| {
             key.len() >= Fragment::BYTES && access.placement().can_be_continued(Fragment::of(key).placed_as())
         };
@@ -24,12 +31,22 @@ pub fn restore(keys: &[Value], values: &[Value], access: &mut dyn Access) -> Res
             _ => return Err(SqlError::invalid_parameter("that is no key of a lost site's unaccepted rows").into()),
         };
         let Some(table) = tables.iter().find(|it| it.id == Fragment::of(&key).table) else { continue };
-        if let Value::Bytea(value) = value {
+        let later = access.last_written(&key)?.filter(|&it| it > position);
+        let placement = access.placement();
+        if later
+            .is_some_and(|it| placement.has_committer(it) && !placement.is_committer(placement.committer(it), position))
+        {
+            kept += i64::from(access.get(&key)?.map(|row| row.value).as_deref() != bytes_of(value));
+        } else if let Some(value) = bytes_of(value) {
             table.decode(&key, value, access.placement(), &mut vec![Value::Null; table.columns.len()])?;
             access.put(key, Bytes::copy_from_slice(value))?;
         } else if access.get(&key)?.is_some() {
             access.delete(key)?;
         }
     }
-    Ok(Value::VOID)
+    Ok(Value::Int(kept))
+}
+
+fn bytes_of(value: &Value) -> Option<&[u8]> {
+    if let Value::Bytea(bytes) = value { Some(bytes) } else { None }
 }

@@ -44,8 +44,8 @@ impl<'run> Machine<'run> {
                 return self.restore_crossings(text(0), text(1), owners);
             }
             Operation::RestoreWrites => {
-                let [keys, rows] = [0, 1].map(|index| values[index].as_array().unwrap_or_default());
-                return crate::dump::last_writes::restore(keys, rows, self.access);
+                let [keys, rows, positions] = [0, 1, 2].map(|index| values[index].as_array().unwrap_or_default());
+                return crate::dump::last_writes::restore(keys, rows, positions, self.access);
             }
             Operation::RestoreRequestIds => {
                 let [ids, records] = [1, 2].map(|index| values[index].as_array().unwrap_or_default());

@@ -61,39 +61,67 @@ impl LastWrites<'_> {
     }
 }
 
-/// Sends those in the file that the gathered copies lack, unless an earlier run has. Returns how many those are.
-pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow::Result<u64> {
-    let (runtime, mut batches, mut count) = (Runtime::new()?, BTreeMap::new(), 0);
-    let send = |site: SiteId, rows: BTreeMap<String, String>, count: u64| {
-        let (keys, values) = (array(rows.keys().cloned(), "bytea"), array(rows.into_values(), "bytea"));
-        let statement =
-            format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT tidemark.restore_writes({keys}, {values})");
-        let id = cluster.progress.request_id(&format!("{count} {statement}"));
+/// Sends the last version of each row that the gathered copies lack, unless an earlier run has. Returns how many rows those are, and
+/// how many of them this run has left as an administrator had mended them.
+pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow::Result<(u64, u64)> {
+    let is_lacking = |key: &[u8], position| {
+        let part = Fragment::of(key).placed_as();
+        let cut = placement.cut(placement.committer(position), part);
+        cut.is_some_and(|it| !it.covers(position)) && placement.can_be_continued(part)
+    };
+    // Each row is sent only once, or its earlier version would be taken for a mend.
+    let mut first_and_last = BTreeMap::new();
+    read(path, |key, position, _| {
+        if let Some((_, last)) = first_and_last.get_mut(&key) {
+            *last = position;
+        } else if is_lacking(&key, position) {
+            first_and_last.insert(key, (position, position));
+        }
+        Ok(())
+    })?;
+    let (runtime, mut batches, mut count, mut mended) = (Runtime::new()?, BTreeMap::new(), 0, 0);
+    let mut send = |site: SiteId, rows: Vec<[String; 3]>| {
+        let arrays = [0, 1, 2].map(|column| array(rows.iter().map(|row| row[column].clone()), "bytea")).join(", ");
+        let statement = format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT tidemark.restore_writes({arrays})");
+        let id = cluster.progress.request_id(&statement);
         if !cluster.progress.is_done(&id) {
             let mut writer = Writer::new(cluster.endpoints.direct(placement.site_name(site))?, 0);
-            runtime.block_on(writer.write(&id, &statement, &[]))?;
+            let answer = runtime.block_on(writer.call(&id, &statement))?.rows;
+            mended += answer.first().and_then(|row| row.first()?.as_ref()?.parse::<u64>().ok()).unwrap_or_default();
             cluster.progress.note_done(&id)?;
         }
         anyhow::Ok(())
     };
+    read(path, |key, position, value| {
+        let Some(&(first, _)) = first_and_last.get(&key).filter(|it| it.1 == position && is_lacking(&key, position))
+        else {
+            return Ok(());
+        };
+        let site = *placement.writers(Fragment::of(&key).placed_as().1).first().context("some rows have no writer")?;
+        let (rows, bytes): &mut (Vec<_>, usize) = batches.entry(site).or_default();
+        let bytea = |digits: &str| format!("'\\x{digits}'");
+        let row = [bytea(&hex::encode(key)), value.map_or("NULL".into(), bytea), bytea(&hex::encode(first.to_bytes()))];
+        (*bytes, count) = (*bytes + row.iter().map(String::len).sum::<usize>(), count + 1);
+        rows.push(row);
+        if *bytes >= BATCH_BYTES {
+            send(site, batches.remove(&site).unwrap_or_default().0)?;
+        }
+        Ok(())
+    })?;
+    batches.into_iter().try_for_each(|(site, (rows, _))| send(site, rows))?;
+    Ok((count, mended))
+}
+
+/// Shows each line's key, position and value. The value stays in hexadecimal.
+fn read(
+    path: &Path,
+    mut found: impl FnMut(Vec<u8>, Position, Option<&str>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     for line in BufReader::new(File::open(path)?).lines() {
         let line = line?;
         let words = Vec::from_iter(line.split(' '));
         let [position, key, value @ ..] = &words[..] else { bail!("{} is malformed", path.display()) };
-        let (position, part) = (position.parse()?, Fragment::of(&hex::decode(key)?).placed_as());
-        let cut = placement.cut(placement.committer(position), part);
-        if cut.is_none_or(|it| it.covers(position)) || !placement.can_be_continued(part) {
-            continue;
-        }
-        let site = *placement.writers(part.1).first().context("some rows have no writer")?;
-        let (rows, bytes): &mut (BTreeMap<_, _>, usize) = batches.entry(site).or_default();
-        let bytea = |digits: &&str| format!("'\\x{digits}'");
-        rows.insert(bytea(key), value.first().map_or("NULL".into(), bytea));
-        (*bytes, count) = (*bytes + line.len(), count + 1);
-        if *bytes >= BATCH_BYTES {
-            send(site, batches.remove(&site).unwrap_or_default().0, count)?;
-        }
+        found(hex::decode(key)?, position.parse()?, value.first().copied())?;
     }
-    batches.into_iter().try_for_each(|(site, (rows, _))| send(site, rows, count))?;
-    Ok(count)
+    Ok(())
 }

@@ -94,8 +94,15 @@ impl Backup {
     ) -> anyhow::Result<()> {
         let mut cluster = self.resume(folder, survivors, site)?;
         for (lost, (file, _)) in &self.manifest.last_writes {
-            let count = last_writes::restore(&self.path.join(file), placement, &cluster);
-            if let count @ 1.. = count.with_context(|| format!("cannot load the last writes of {lost}"))? {
+            let counts = last_writes::restore(&self.path.join(file), placement, &cluster);
+            let (count, mended) = counts.with_context(|| format!("cannot load the last writes of {lost}"))?;
+            if mended > 0 {
+                say!(
+                    "Kept {mended} rows as an administrator has mended them, in place of the last writes of {lost}. \
+                     `tidemark restore URL --table` shows those."
+                );
+            }
+            if let count @ 1.. = count - mended {
                 say!("Loaded {count} writes of {lost} that its copies lacked from the backup.");
             }
         }
