@@ -14,6 +14,7 @@ CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 100 }\nB.C
 [report_copies.seats]\nB = ["A"]\n[report_copies.notes]\nB = ["C"]\n[backup]\nto = "%s"\n"""
 TABLES = "CREATE TABLE seats (port text, n integer, who text, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY)"
 SEATS = "SELECT n, who FROM seats WHERE port = 'B' ORDER BY n"
+NOTES = "SELECT port FROM notes WHERE port = 'B'"
 LAST_WRITES = [
     "INSERT INTO seats SELECT 'B', n, 'first' FROM generate_series(6, 5000) n",
     "UPDATE seats SET who = 'saved' WHERE port = 'B'",
@@ -29,7 +30,7 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     must(folder, "fault", "partition", "B", "A", "--no-detours")
     for write in [*LAST_WRITES, "INSERT INTO notes VALUES ('B')"]:
         sql(b, write)
-    becomes(lambda: attempt(connect(sites["C"]), "SELECT port FROM notes WHERE port = 'B'") == [("B",)], 60) or not_staged("C is behind")
+    becomes(lambda: attempt(connect(sites["C"]), NOTES) == [("B",)], 60) or not_staged("C is behind")
     await_saved(url, b, "--without", "A")
     must(folder, "fault", "kill", "B")
     must(folder, *(retire := ["retire", "B", "--heir", "A", "--yes", "--lost"]))

@@ -27,7 +27,7 @@ def book(sites, names, count):
 
 
 def grow(folder, toml):
-    done = apply(folder, toml)
+    done = apply(folder, toml, "--timeout", "300")
     return failed(said(done)) if done.returncode else sites_of(folder)
 
 

@@ -9,9 +9,9 @@ use tidemark_value::{SqlError, Value};
 
 use super::require_administrator;
 use crate::catalog::Catalog;
-use crate::error::Result;
+use crate::error::{Result, sqlstate};
 
-/// `tidemark.restore_writes(keys, values, positions)`. NULL deletes. What is no row of a table that still exists is passed over.
+/// `tidemark.restore_writes(keys, values, positions)`. NULL deletes.
 ///
 /// Each position is that of the row's first write which the copy lacks. A row that another site has written or deleted after that
 /// stays as it is. Returns how many of those differ from the backup.
@@ -30,7 +30,11 @@ pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &m
             Value::Bytea(key) if access.format() >= Format::ELEVEN && is_closed(key) => Bytes::copy_from_slice(key),
             _ => return Err(SqlError::invalid_parameter("that is no key of a lost site's unaccepted rows").into()),
         };
-        let Some(table) = tables.iter().find(|it| it.id == Fragment::of(&key).table) else { continue };
+        let Some(table) = tables.iter().find(|it| it.id == Fragment::of(&key).table) else {
+            return Err(
+                SqlError::new(sqlstate::UNDEFINED_TABLE, "that row's table has been dropped or rewritten").into()
+            );
+        };
         let later = access.last_written(&key)?.filter(|&it| it > position);
         let placement = access.placement();
         if later

@@ -10,8 +10,8 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use tidemark_archive::Inventory;
-use tidemark_base::{Fragment, LayoutId, Placement, Position, SiteId};
-use tidemark_harness::Writer;
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId};
+use tidemark_harness::{Failure, Writer};
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tokio::runtime::Runtime;
 
@@ -19,6 +19,7 @@ use super::manifest::array;
 use super::restore::Cluster;
 
 const BATCH_BYTES: usize = 256 << 10;
+const UNDEFINED_TABLE: &str = "42P01";
 
 /// The rows of tables that one site has written between two positions.
 pub struct LastWrites<'a> {
@@ -61,9 +62,18 @@ impl LastWrites<'_> {
     }
 }
 
-/// Sends the last version of each row that the gathered copies lack, unless an earlier run has. Returns how many rows those are, and
-/// how many of them this run has left as an administrator had mended them.
-pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow::Result<(u64, u64)> {
+/// What has become of the rows that the gathered copies lacked.
+#[derive(Default)]
+pub struct Restored {
+    pub loaded: u64,
+    /// Those that this run has left as an administrator had mended them.
+    pub mended: u64,
+    /// How many belong to a table that has been dropped or rewritten since.
+    pub stranded: BTreeMap<(LayoutId, OwnerId), u64>,
+}
+
+/// Sends the last version of each row that the gathered copies lack, unless an earlier run has.
+pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow::Result<Restored> {
     let is_lacking = |key: &[u8], position| {
         let part = Fragment::of(key).placed_as();
         let cut = placement.cut(placement.committer(position), part);
@@ -79,17 +89,27 @@ pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow:
         }
         Ok(())
     })?;
-    let (runtime, mut batches, mut count, mut mended) = (Runtime::new()?, BTreeMap::new(), 0, 0);
-    let mut send = |site: SiteId, rows: Vec<[String; 3]>| {
+    let (runtime, mut batches, mut restored) = (Runtime::new()?, BTreeMap::new(), Restored::default());
+    let mut send = |fragment: Fragment, rows: Vec<[String; 3]>| {
+        let (part, count, mut mended) = (fragment.placed_as(), rows.len() as u64, 0);
+        let site = *placement.writers(part.1).first().context("some rows have no writer")?;
         let arrays = [0, 1, 2].map(|column| array(rows.iter().map(|row| row[column].clone()), "bytea")).join(", ");
         let statement = format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT tidemark.restore_writes({arrays})");
         let id = cluster.progress.request_id(&statement);
         if !cluster.progress.is_done(&id) {
             let mut writer = Writer::new(cluster.endpoints.direct(placement.site_name(site))?, 0);
-            let answer = runtime.block_on(writer.call(&id, &statement))?.rows;
-            mended += answer.first().and_then(|row| row.first()?.as_ref()?.parse::<u64>().ok()).unwrap_or_default();
+            let answer = match runtime.block_on(writer.call(&id, &statement)) {
+                Err(Failure::Error { code, .. }) if code == UNDEFINED_TABLE => {
+                    *restored.stranded.entry(part).or_default() += count;
+                    return Ok(());
+                }
+                answer => answer?.rows,
+            };
+            mended = answer.first().and_then(|row| row.first()?.as_ref()?.parse::<u64>().ok()).unwrap_or_default();
             cluster.progress.note_done(&id)?;
         }
+        restored.loaded += count - mended;
+        restored.mended += mended;
         anyhow::Ok(())
     };
     read(path, |key, position, value| {
@@ -97,19 +117,19 @@ pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow:
         else {
             return Ok(());
         };
-        let site = *placement.writers(Fragment::of(&key).placed_as().1).first().context("some rows have no writer")?;
-        let (rows, bytes): &mut (Vec<_>, usize) = batches.entry(site).or_default();
+        let fragment = Fragment::of(&key);
+        let (rows, bytes): &mut (Vec<_>, usize) = batches.entry(fragment).or_default();
         let bytea = |digits: &str| format!("'\\x{digits}'");
         let row = [bytea(&hex::encode(key)), value.map_or("NULL".into(), bytea), bytea(&hex::encode(first.to_bytes()))];
-        (*bytes, count) = (*bytes + row.iter().map(String::len).sum::<usize>(), count + 1);
+        *bytes += row.iter().map(String::len).sum::<usize>();
         rows.push(row);
         if *bytes >= BATCH_BYTES {
-            send(site, batches.remove(&site).unwrap_or_default().0)?;
+            send(fragment, batches.remove(&fragment).unwrap_or_default().0)?;
         }
         Ok(())
     })?;
-    batches.into_iter().try_for_each(|(site, (rows, _))| send(site, rows))?;
-    Ok((count, mended))
+    batches.into_iter().try_for_each(|(fragment, (rows, _))| send(fragment, rows))?;
+    Ok(restored)
 }
 
 /// Shows each line's key, position and value. The value stays in hexadecimal.

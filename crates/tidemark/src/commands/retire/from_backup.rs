@@ -1,6 +1,6 @@
 //! Loads from a backup the rows of a lost site that no other site had a copy of. Writers are still kept from them meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -85,25 +85,29 @@ impl Backup {
     /// Does that, and then settles the request ids that are later than some copy: either all their rows are there now, or they stay
     /// in doubt, also in any backup of the heir. The heir of a site that retired earlier is given those of that site's ids whose rows
     /// come from this backup, since their receipts are gone.
+    ///
+    /// Returns how many rows cannot be loaded, because their table has been dropped or rewritten.
     pub fn continue_copies(
         &self,
         folder: &Folder,
         survivors: Topology,
         site: &str,
         placement: &Placement,
-    ) -> anyhow::Result<()> {
-        let mut cluster = self.resume(folder, survivors, site)?;
+    ) -> anyhow::Result<u64> {
+        let (mut cluster, mut stranded) = (self.resume(folder, survivors, site)?, BTreeMap::new());
         for (lost, (file, _)) in &self.manifest.last_writes {
-            let counts = last_writes::restore(&self.path.join(file), placement, &cluster);
-            let (count, mended) = counts.with_context(|| format!("cannot load the last writes of {lost}"))?;
+            let restored = last_writes::restore(&self.path.join(file), placement, &cluster);
+            let last_writes::Restored { loaded, mended, stranded: more } =
+                restored.with_context(|| format!("cannot load the last writes of {lost}"))?;
+            stranded.extend(more);
             if mended > 0 {
                 say!(
                     "Kept {mended} rows as an administrator has mended them, in place of the last writes of {lost}. \
                      `tidemark restore URL --table` shows those."
                 );
             }
-            if let count @ 1.. = count - mended {
-                say!("Loaded {count} writes of {lost} that its copies lacked from the backup.");
+            if loaded > 0 {
+                say!("Loaded {loaded} writes of {lost} that its copies lacked from the backup.");
             }
         }
         let settle = |record: &[u8]| {
@@ -120,11 +124,13 @@ impl Backup {
                 return is_vouched_for.then(|| record.to_vec());
             }
             let after = self.manifest.last_writes.get(placement.site_name(site)).and_then(|it| it.1.parse().ok());
-            let is_whole = position > after && lacking.all(|part| self.continues(placement, site, part));
+            let is_whole = position > after
+                && lacking.all(|part| self.continues(placement, site, part) && !stranded.contains_key(&part));
             let doubt = (!is_whole).then_some(Doubt::AtHeir);
             Some(Provenance::replace(record, |it| doubt.map(|_| Provenance { doubt, ..it })))
         };
-        requests::restore(&self.manifest, &self.path, None, Some(&settle), &mut cluster).map(drop)
+        requests::restore(&self.manifest, &self.path, None, Some(&settle), &mut cluster)?;
+        Ok(stranded.values().sum())
     }
 
     fn resume(&self, folder: &Folder, survivors: Topology, site: &str) -> anyhow::Result<Cluster> {

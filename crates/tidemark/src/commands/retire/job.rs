@@ -318,10 +318,11 @@ impl Job {
     /// Loads the rows that no site had a copy of, and makes sure that those which may be incomplete break no constraint.
     async fn mend(&self, outlook: &Outlook, losses: &Losses, may_accept: bool) -> anyhow::Result<()> {
         let placement = outlook.standing.in_force.placement.clone();
-        self.with_backup(outlook, move |it, folder, survivors, site| {
-            it.continue_copies(folder, survivors, site, &placement)
-        })
-        .await?;
+        let stranded = self
+            .with_backup(outlook, move |it, folder, survivors, site| {
+                it.continue_copies(folder, survivors, site, &placement)
+            })
+            .await?;
         if !losses.uncopied.is_empty() {
             let wanted = losses.uncopied.clone();
             let rise = outlook.standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);
@@ -338,6 +339,12 @@ impl Job {
                 moved_rows::require_none(&self.folder.endpoints()?, &survivors, &losses.older).await?;
             }
         }
+        if stranded > 0 {
+            bail!(
+                "all the other rows are loaded, but not {stranded} last writes to a table that has been dropped or rewritten since. \
+                 `tidemark restore URL --table` shows its rows. Leave out --backup to go on without them"
+            );
+        }
         Ok(())
     }
 
@@ -353,13 +360,15 @@ impl Job {
     }
 
     /// Does `work`, which blocks, if there is a backup. It is given the survivors, and the name of the first lost site.
-    async fn with_backup(
+    async fn with_backup<T: Default + Send + 'static>(
         &self,
         outlook: &Outlook,
-        work: impl FnOnce(&Backup, &Folder, Topology, &str) -> anyhow::Result<()> + Send + 'static,
-    ) -> anyhow::Result<()> {
+        work: impl FnOnce(&Backup, &Folder, Topology, &str) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
         let placement = &outlook.standing.in_force.placement;
-        let Some((backup, loss)) = self.backup.clone().zip(placement.spec().loss.as_ref()) else { return Ok(()) };
+        let Some((backup, loss)) = self.backup.clone().zip(placement.spec().loss.as_ref()) else {
+            return Ok(T::default());
+        };
         let (folder, survivors, site) =
             (self.folder.clone(), self.topology(outlook)?, placement.site_name(loss.site).to_owned());
         // The runtime would wait for a blocking task of its own, even after `--timeout`. The work may be cut short at any point.
