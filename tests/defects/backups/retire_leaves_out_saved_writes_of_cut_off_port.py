@@ -40,7 +40,9 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
     wanted = [sql(b, query) for query in QUERIES]
     must(folder, "fault", "kill", "B")
     retire = ["retire", "B", "--heir", "A", "--backup", url, "--yes", "--lost"]
-    print(said(must(folder, *retire)))
+    print(told := said(must(folder, *retire)))
+    if f"--backup {url} --yes --accept" not in told:
+        verdict(True, "the command that it advises leaves out the backup")
     early = attempt(connect(sites["A"]), MEND)
     patiently(sites["A"], f"SET tidemark.use_unaccepted_rows = on; {MEND}")
     must(folder, *retire, "--accept")

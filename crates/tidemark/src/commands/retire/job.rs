@@ -32,6 +32,8 @@ pub struct Job {
     /// Whether they are lost and have not handed over, so that their removal gives up their last writes.
     pub gives_up_writes: bool,
     pub backup: Option<Arc<Backup>>,
+    /// How a later run names that backup.
+    pub backup_options: String,
     /// What the operator has been told will be kept and lost. `--accept` covers no more than this.
     pub shown: Losses,
 }
@@ -56,7 +58,15 @@ impl Job {
         backup: Option<Arc<Backup>>,
         arguments: &Arguments,
     ) -> anyhow::Result<Self> {
-        let mut job = Self { folder, heirs, is_lost, gives_up_writes: false, backup, shown: Losses::default() };
+        let mut job = Self {
+            folder,
+            heirs,
+            is_lost,
+            gives_up_writes: false,
+            backup,
+            backup_options: arguments.backup_options(),
+            shown: Losses::default(),
+        };
         let outlook = job.look().await?;
         job.check_earlier_loss(&outlook, arguments)?;
         job.preview(&outlook).await?;
@@ -112,7 +122,7 @@ impl Job {
             losses.show();
             let sites = Vec::from_iter(self.heirs.keys().cloned()).join(" ");
             let heirs = String::from_iter(self.heirs.values().map(|heir| format!(" --heir {heir}")));
-            let command = self.folder.command(&format!("retire {sites}{heirs} --yes --accept"));
+            let command = self.folder.command(&format!("retire {sites}{heirs}{} --yes --accept", self.backup_options));
             say!("Look at those rows, and then open them to writers with `{command}`.");
         }
         let placement = &outlook.standing.in_force.placement;

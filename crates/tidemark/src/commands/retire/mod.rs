@@ -150,6 +150,13 @@ impl Drop for Scratch {
 }
 
 impl Arguments {
+    /// Each with a space before it.
+    fn backup_options(&self) -> String {
+        let paths = [("backup", &self.backup), ("key-file", &self.key_file)];
+        let given = paths.iter().filter_map(|(name, path)| Some(format!(" --{name} {}", path.as_ref()?.display())));
+        given.chain(self.other_cluster.then(|| " --other-cluster".to_owned())).collect()
+    }
+
     fn heirs(&self) -> anyhow::Result<Heirs> {
         let Self { sites, heir, .. } = self;
         ensure!([1, sites.len()].contains(&heir.len()), "give --heir once for each of the sites, or once for all");
