@@ -10,8 +10,8 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use tidemark_archive::Inventory;
-use tidemark_base::{Fragment, LayoutId, Placement, Position, SiteId};
-use tidemark_harness::Writer;
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId};
+use tidemark_harness::{Failure, Writer};
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tokio::runtime::Runtime;
 
@@ -19,6 +19,7 @@ use super::manifest::array;
 use super::restore::Cluster;
 
 const BATCH_BYTES: usize = 256 << 10;
+const UNDEFINED_TABLE: &str = "42P01";
 
 /// The rows of tables that one site has written between two positions.
 pub struct LastWrites<'a> {
@@ -61,39 +62,86 @@ impl LastWrites<'_> {
     }
 }
 
-/// Sends those in the file that the gathered copies lack, unless an earlier run has. Returns how many those are.
-pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow::Result<u64> {
-    let (runtime, mut batches, mut count) = (Runtime::new()?, BTreeMap::new(), 0);
-    let send = |site: SiteId, rows: BTreeMap<String, String>, count: u64| {
-        let (keys, values) = (array(rows.keys().cloned(), "bytea"), array(rows.into_values(), "bytea"));
-        let statement =
-            format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT tidemark.restore_writes({keys}, {values})");
-        let id = cluster.progress.request_id(&format!("{count} {statement}"));
+/// What has become of the rows that the gathered copies lacked.
+#[derive(Default)]
+pub struct Restored {
+    pub loaded: u64,
+    /// Those that this run has left as an administrator had mended them.
+    pub mended: u64,
+    /// How many belong to a table that has been dropped or rewritten since.
+    pub stranded: BTreeMap<(LayoutId, OwnerId), u64>,
+}
+
+/// Sends the last version of each row that the gathered copies lack, unless an earlier run has.
+pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow::Result<Restored> {
+    let is_lacking = |key: &[u8], position| {
+        let part = Fragment::of(key).placed_as();
+        let cut = placement.cut(placement.committer(position), part);
+        cut.is_some_and(|it| !it.covers(position)) && placement.can_be_continued(part)
+    };
+    // Each row is sent only once, or its earlier version would be taken for a mend.
+    let mut first_and_last = BTreeMap::new();
+    read(path, |key, position, _| {
+        if let Some((_, last)) = first_and_last.get_mut(&key) {
+            *last = position;
+        } else if is_lacking(&key, position) {
+            first_and_last.insert(key, (position, position));
+        }
+        Ok(())
+    })?;
+    let (runtime, mut batches, mut restored) = (Runtime::new()?, BTreeMap::new(), Restored::default());
+    let mut send = |fragment: Fragment, rows: Vec<[String; 3]>| {
+        let (part, count, mut mended) = (fragment.placed_as(), rows.len() as u64, 0);
+        let site = *placement.writers(part.1).first().context("some rows have no writer")?;
+        let arrays = [0, 1, 2].map(|column| array(rows.iter().map(|row| row[column].clone()), "bytea")).join(", ");
+        let statement = format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT tidemark.restore_writes({arrays})");
+        let id = cluster.progress.request_id(&statement);
         if !cluster.progress.is_done(&id) {
             let mut writer = Writer::new(cluster.endpoints.direct(placement.site_name(site))?, 0);
-            runtime.block_on(writer.write(&id, &statement, &[]))?;
+            let answer = match runtime.block_on(writer.call(&id, &statement)) {
+                Err(Failure::Error { code, .. }) if code == UNDEFINED_TABLE => {
+                    *restored.stranded.entry(part).or_default() += count;
+                    return Ok(());
+                }
+                answer => answer?.rows,
+            };
+            mended = answer.first().and_then(|row| row.first()?.as_ref()?.parse::<u64>().ok()).unwrap_or_default();
             cluster.progress.note_done(&id)?;
         }
+        restored.loaded += count - mended;
+        restored.mended += mended;
         anyhow::Ok(())
     };
+    read(path, |key, position, value| {
+        let Some(&(first, _)) = first_and_last.get(&key).filter(|it| it.1 == position && is_lacking(&key, position))
+        else {
+            return Ok(());
+        };
+        let fragment = Fragment::of(&key);
+        let (rows, bytes): &mut (Vec<_>, usize) = batches.entry(fragment).or_default();
+        let bytea = |digits: &str| format!("'\\x{digits}'");
+        let row = [bytea(&hex::encode(key)), value.map_or("NULL".into(), bytea), bytea(&hex::encode(first.to_bytes()))];
+        *bytes += row.iter().map(String::len).sum::<usize>();
+        rows.push(row);
+        if *bytes >= BATCH_BYTES {
+            send(fragment, batches.remove(&fragment).unwrap_or_default().0)?;
+        }
+        Ok(())
+    })?;
+    batches.into_iter().try_for_each(|(fragment, (rows, _))| send(fragment, rows))?;
+    Ok(restored)
+}
+
+/// Shows each line's key, position and value. The value stays in hexadecimal.
+fn read(
+    path: &Path,
+    mut found: impl FnMut(Vec<u8>, Position, Option<&str>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     for line in BufReader::new(File::open(path)?).lines() {
         let line = line?;
         let words = Vec::from_iter(line.split(' '));
         let [position, key, value @ ..] = &words[..] else { bail!("{} is malformed", path.display()) };
-        let (position, part) = (position.parse()?, Fragment::of(&hex::decode(key)?).placed_as());
-        let cut = placement.cut(placement.committer(position), part);
-        if cut.is_none_or(|it| it.covers(position)) || !placement.can_be_continued(part) {
-            continue;
-        }
-        let site = *placement.writers(part.1).first().context("some rows have no writer")?;
-        let (rows, bytes): &mut (BTreeMap<_, _>, usize) = batches.entry(site).or_default();
-        let bytea = |digits: &&str| format!("'\\x{digits}'");
-        rows.insert(bytea(key), value.first().map_or("NULL".into(), bytea));
-        (*bytes, count) = (*bytes + line.len(), count + 1);
-        if *bytes >= BATCH_BYTES {
-            send(site, batches.remove(&site).unwrap_or_default().0, count)?;
-        }
+        found(hex::decode(key)?, position.parse()?, value.first().copied())?;
     }
-    batches.into_iter().try_for_each(|(site, (rows, _))| send(site, rows, count))?;
-    Ok(count)
+    Ok(())
 }

@@ -32,6 +32,8 @@ pub struct Job {
     /// Whether they are lost and have not handed over, so that their removal gives up their last writes.
     pub gives_up_writes: bool,
     pub backup: Option<Arc<Backup>>,
+    /// How a later run names that backup.
+    pub backup_options: String,
     /// What the operator has been told will be kept and lost. `--accept` covers no more than this.
     pub shown: Losses,
 }
@@ -56,7 +58,15 @@ impl Job {
         backup: Option<Arc<Backup>>,
         arguments: &Arguments,
     ) -> anyhow::Result<Self> {
-        let mut job = Self { folder, heirs, is_lost, gives_up_writes: false, backup, shown: Losses::default() };
+        let mut job = Self {
+            folder,
+            heirs,
+            is_lost,
+            gives_up_writes: false,
+            backup,
+            backup_options: arguments.backup_options(),
+            shown: Losses::default(),
+        };
         let outlook = job.look().await?;
         job.check_earlier_loss(&outlook, arguments)?;
         job.preview(&outlook).await?;
@@ -112,7 +122,7 @@ impl Job {
             losses.show();
             let sites = Vec::from_iter(self.heirs.keys().cloned()).join(" ");
             let heirs = String::from_iter(self.heirs.values().map(|heir| format!(" --heir {heir}")));
-            let command = self.folder.command(&format!("retire {sites}{heirs} --yes --accept"));
+            let command = self.folder.command(&format!("retire {sites}{heirs}{} --yes --accept", self.backup_options));
             say!("Look at those rows, and then open them to writers with `{command}`.");
         }
         let placement = &outlook.standing.in_force.placement;
@@ -318,10 +328,11 @@ impl Job {
     /// Loads the rows that no site had a copy of, and makes sure that those which may be incomplete break no constraint.
     async fn mend(&self, outlook: &Outlook, losses: &Losses, may_accept: bool) -> anyhow::Result<()> {
         let placement = outlook.standing.in_force.placement.clone();
-        self.with_backup(outlook, move |it, folder, survivors, site| {
-            it.continue_copies(folder, survivors, site, &placement)
-        })
-        .await?;
+        let stranded = self
+            .with_backup(outlook, move |it, folder, survivors, site| {
+                it.continue_copies(folder, survivors, site, &placement)
+            })
+            .await?;
         if !losses.uncopied.is_empty() {
             let wanted = losses.uncopied.clone();
             let rise = outlook.standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);
@@ -338,6 +349,12 @@ impl Job {
                 moved_rows::require_none(&self.folder.endpoints()?, &survivors, &losses.older).await?;
             }
         }
+        if stranded > 0 {
+            bail!(
+                "all the other rows are loaded, but not {stranded} last writes to a table that has been dropped or rewritten since. \
+                 `tidemark restore URL --table` shows its rows. Leave out --backup to go on without them"
+            );
+        }
         Ok(())
     }
 
@@ -353,13 +370,15 @@ impl Job {
     }
 
     /// Does `work`, which blocks, if there is a backup. It is given the survivors, and the name of the first lost site.
-    async fn with_backup(
+    async fn with_backup<T: Default + Send + 'static>(
         &self,
         outlook: &Outlook,
-        work: impl FnOnce(&Backup, &Folder, Topology, &str) -> anyhow::Result<()> + Send + 'static,
-    ) -> anyhow::Result<()> {
+        work: impl FnOnce(&Backup, &Folder, Topology, &str) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
         let placement = &outlook.standing.in_force.placement;
-        let Some((backup, loss)) = self.backup.clone().zip(placement.spec().loss.as_ref()) else { return Ok(()) };
+        let Some((backup, loss)) = self.backup.clone().zip(placement.spec().loss.as_ref()) else {
+            return Ok(T::default());
+        };
         let (folder, survivors, site) =
             (self.folder.clone(), self.topology(outlook)?, placement.site_name(loss.site).to_owned());
         // The runtime would wait for a blocking task of its own, even after `--timeout`. The work may be cut short at any point.
