@@ -6,10 +6,8 @@
 
 **Cause.** A cursor names its history by a digest, which does not say which of two is the later. Every other history was taken for an earlier one, after TRUNCATE too.
 
-**Fix.** It is refused at once only if a change at this node follows it. Otherwise the node catches up [as for a `seq`](true_seq_is_called_another_history.md), and gives
-no rows if it is stalled. The cursor's position alone would not do: it is that of the last change, which may be from before the ALTER.
+**Open.** A fix was undone. It refused at once only if a change at this node followed the cursor. Otherwise the node caught up, and gave no rows if it was stalled.
+That [hid the end of an earlier history](old_cursor_is_taken_at_cut_off_holder.md), which is worse than a needless new start.
+The cursor's position alone would not do: it is that of the last change, which may be from before the ALTER. [A new table's cursor](new_tables_cursor_is_refused_at_node_behind.md) has none.
 
-**Cost.** Until a change follows it, an old cursor's `55T04` takes half a second. A run at the leader, or at a named position, cannot wait, and still refuses at once.
-The cursor of an empty table that has replaced another is [still refused](new_tables_cursor_is_refused_at_node_behind.md) where the old table stands.
-
-**Test.** `tests/defects/core/new_cursor_is_refused_at_node_behind.py`.
+**Test.** `tests/defects/core/new_cursor_is_refused_at_node_behind.py`, which is expected to fail.

@@ -224,10 +224,10 @@ pub trait Access {
         false
     }
 
-    /// Whether no node can have shown a place that is beyond what the run sees of `fragment`'s feed: the change with this `number`,
-    /// or with none, a place under a later schema. The run may have to wait for that, but keeps its position.
-    fn is_beyond_feed(&mut self, _fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
-        Ok(number.is_none())
+    /// Whether no node can have shown the change with this `number`, which is beyond what the run sees of `fragment`'s feed.
+    /// The run may have to wait for that, but keeps its position.
+    fn is_beyond_feed(&mut self, _fragment: Fragment, _number: u64) -> Result<bool, Stop> {
+        Ok(false)
     }
 
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.

@@ -306,7 +306,7 @@ impl Access for Guard<'_> {
         self.inner.has_reached(position)
     }
 
-    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
+    fn is_beyond_feed(&mut self, fragment: Fragment, number: u64) -> Result<bool, Stop> {
         in_storage(|| self.inner.is_beyond_feed(fragment, number))
     }
 

@@ -2,7 +2,7 @@
 
 Class: promise
 Promise: C167, a cursor "holds on any connection, node and copy; a node not yet that far gives no rows until it is".
-Cause: `check_may_be_later` (crates/sql/src/run/feed.rs). A cursor at a feed's start has no position, so any change seems to follow it.
+Cause: `resolve` (crates/sql/src/run/feed.rs). A cursor does not say whether its history is the earlier or the later one.
 Right outcome: no rows.
 """
 

@@ -32,7 +32,7 @@ impl Node {
                 }
                 if let Some(through) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     let (of_all_rows, of_own_rows) =
-                        (Sight { through, straggler }, own_rows_through.or(straggler).unwrap_or(through));
+                        (Sight { through, straggler }, own_rows_through.unwrap_or(tidemark_base::Tick::MAX));
                     self.members_sight.insert(from.member, MemberSight { of_all_rows, of_own_rows });
                 }
                 if let Some(file) = file.filter(|_| self.consensus.is_current(from.member, sender, to)) {

@@ -46,7 +46,7 @@ pub(crate) struct Sight {
 #[derive(Clone, Copy)]
 pub(crate) struct MemberSight {
     pub of_all_rows: Sight,
-    /// The last tick that reads of the site's own rows see there.
+    /// The last tick that reads of the site's own rows see there. `MAX` before format 11, when it cannot say.
     pub of_own_rows: Tick,
 }
 

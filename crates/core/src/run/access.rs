@@ -264,7 +264,7 @@ impl Access for Run<'_> {
         position <= self.at
     }
 
-    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
+    fn is_beyond_feed(&mut self, fragment: Fragment, number: u64) -> Result<bool, Stop> {
         self.look_beyond_feed(fragment, number)
     }
 

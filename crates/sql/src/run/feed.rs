@@ -79,11 +79,6 @@ impl<'run> Machine<'run> {
                 _ => Err(start_again(no_such_owner(owner)).into()),
             };
         };
-        if let Place::Cursor(cursor) = place
-            && cursor.history != feed.history
-        {
-            return self.check_may_be_later(cursor, &feed);
-        }
         let (mut after, mut unproven) = self.resolve(place, &feed)?;
         let gone = |through_seq: u64| start_again(format!("changes up to seq {through_seq} are no longer kept"));
         while left > 0 {
@@ -156,7 +151,8 @@ impl<'run> Machine<'run> {
                 let detail = "Another table has had its name, or the cluster has been restored. So its feed takes only 0 or a cursor.";
                 return Err(start_again(message).with_detail(detail).into());
             }
-            Place::Cursor(cursor) => cursor,
+            Place::Cursor(cursor) if cursor.history == feed.history => cursor,
+            Place::Cursor(_) => return Err(other_history(feed).into()),
         };
         let Some((count, last)) = self.access.last_change(feed.fragment)? else { return Ok((seq, None)) };
         // Past the feed's end, the cursor may be from a node that is further on. Then its position is later too.
@@ -174,23 +170,11 @@ impl<'run> Machine<'run> {
     fn check_not_past_end(&mut self, seq: u64, feed: &Feed) -> Result {
         let (last, number) = (self.access.last_change(feed.fragment)?, seq - feed.base);
         match last {
-            Some((count, _)) if count < number && self.access.is_beyond_feed(feed.fragment, Some(number))? => {
+            Some((count, _)) if count < number && self.access.is_beyond_feed(feed.fragment, number)? => {
                 let error = start_again(format!("seq {seq} is not from this history of table {}", feed.table.name));
                 Err(error.with_detail(format!("The feed ends at {}.", feed.base + count)).into())
             }
             _ => Ok(()),
-        }
-    }
-
-    /// A cursor of another history may be from after a change of the table that the run has yet to see, unless a change here follows it.
-    fn check_may_be_later(&mut self, cursor: FeedCursor, feed: &Feed) -> Result {
-        let is_passed = self.access.last_change(feed.fragment)?.is_some_and(|(count, last)| match cursor.position {
-            Position::MIN => cursor.seq < feed.base + count,
-            position => position < last || count == 0 && cursor.seq < feed.base,
-        });
-        match is_passed || self.access.is_beyond_feed(feed.fragment, None)? {
-            true => Err(other_history(feed).into()),
-            false => Ok(()),
         }
     }
 
