@@ -308,3 +308,21 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | J8 | open | not traced; its seed holds only at 7c3033ae |
 | leads on placement | open | the admin-site lead is fixed with J28; the rest were not tried |
 | staging of the five tests | fixed | sides take turns (journal/taking-turns.md); the four scripts passed 3 of 3 rounds pinned to two cores, the Rust test ran once |
+| old_cursor_is_taken_at_cut_off_holder | fixed | its script; the fix that caused it is undone |
+| new_cursor_is_refused_at_node_behind | open | fix undone: it hid the end of an earlier history |
+| own_site_is_warned_of_before_upgrade | fixed | by hand only: needs d253b174's program |
+| lost_members_deletion_stops_all_inserts | open | not tried; the old bug was a wrong _version |
+| private_batch_waits_for_slow_peer | open | not tried |
+| feed_key_changes_spelling_midway | fixed | its script, also with d253b174's program; `a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise` |
+| each_is_half_done_during_upgrade | fixed | its script, where a search path makes the verdicts differ; the first script passes with d253b174's program |
+| each_is_refused_when_resumed_after_upgrade | open | its script; a site that gave no verdict at the start can refuse on --resume |
+| view_hands_hidden_rows_to_function_again, join_tests_condition_on_rows_that_match_nothing, each_still_draws_samples_at_each_site | fixed | their scripts |
+| last_writes_undo_mend | fixed | backups/last_writes_undo_mend.py |
+| rewrite_drops_last_writes | fixed | backups/rewrite_drops_last_writes.py: the command refuses, the repeat gets 55T07 |
+| restore_until_gives_ids_again's hang | not reproduced | B-1 got SIGTERM or SIGINT from an unknown sender during `apply`, which had no limit and now has one; 32 runs passed |
+| advised acceptance lacks --backup | fixed | backups/retire_leaves_out_saved_writes_of_cut_off_port.py |
+| disk_from_first_start_serves_empty | fixed | tests/defects/disks/disk_from_first_start_serves_empty.py |
+| holder_ignores_site_on_older_term | fixed | tests/defects/disks/holder_ignores_site_on_older_term.py |
+| lead: a stamp erased by a synthetic Receive | fixed | unit test the_stamp_of_a_reseed_stays_until_the_writer_sends_another; not shown on real nodes |
+| lead: an audit line for rows that were rolled back | fixed | what_a_savepoint_has_undone_is_not_audited_as_about_to_commit |
+| site_on_older_term_stays_cut_off | open | tests/defects/disks/site_on_older_term_stays_cut_off.py; no fix tried |

@@ -132,7 +132,8 @@ fn a_change_to_a_role_reaches_its_open_connections() {
     assert_eq!(ask(&mut chief, "REVOKE tidemark_reader FROM desk"), "");
     assert_eq!(ask(&mut desk, "SELECT count(*) FROM notes"), "42501");
     assert_eq!(ask(&mut chief, "DROP ROLE desk; CREATE USER desk SUPERUSER PASSWORD 'desk-secret'"), "");
-    assert_refused_or_closed(&mut desk, "SELECT count(*) FROM notes", &["42501"]);
+    // The node may end the connection while this is running, which stops it.
+    assert_refused_or_closed(&mut desk, "SELECT count(*) FROM notes", &["42501", "57014"]);
     assert_eq!(ask(&mut log_in(&cluster, "A", "desk"), "DROP ROLE auditor"), "");
 
     for (sql, code) in [
@@ -364,6 +365,9 @@ fn assert_refused_or_closed(client: &mut Client, sql: &str, codes: &[&str]) {
     let error = client.simple_query(sql).expect_err("the role has been dropped");
     let is_closed = error.is_closed() || std::error::Error::source(&error).is_some_and(|it| it.is::<std::io::Error>());
     assert!(error.code().map_or(is_closed, |code| codes.contains(&code.code())), "{error:?}");
+    if error.code().is_some_and(|code| code.code() == "57014") {
+        assert_refused_or_closed(client, "SELECT 1", &["42501"]);
+    }
 }
 
 fn copy(client: &mut Client, id: u32) -> String {

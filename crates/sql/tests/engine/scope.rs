@@ -245,7 +245,8 @@ fn a_share_narrows_only_the_table_that_is_written() {
         ("UPDATE sailings SET n = total()", REFUSED),
         ("INSERT INTO copied SELECT port, 2, n FROM private RETURNING n", "4"),
         ("INSERT INTO copied SELECT port, 4, private_n(port) FROM sailings RETURNING n", "4"),
-        ("INSERT INTO copied SELECT port, 3, n FROM private LIMIT 1", REFUSED),
+        ("INSERT INTO copied SELECT port, 3, n FROM private ORDER BY port, id LIMIT 1", REFUSED),
+        ("INSERT INTO copied SELECT port, 3, n FROM private LIMIT 1", "0A000"),
         ("INSERT INTO copied VALUES ('nobody', 1)", "42501"),
         ("WITH d AS (DELETE FROM private RETURNING n) INSERT INTO homed SELECT n FROM d", "0A000"),
     ] {
