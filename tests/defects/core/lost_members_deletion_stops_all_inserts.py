@@ -13,7 +13,7 @@ import time
 
 from defaults import attempt, cluster, connect, not_staged, sql, verdict
 
-CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 200 }\n[groups]\nG = ["A", "B"]\n[settings]\norder = ["A", "B"]\n'
+CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 600 }\n[groups]\nG = ["A", "B"]\n[settings]\norder = ["A", "B"]\n'
 
 
 def after_loss_during(text):
@@ -22,7 +22,7 @@ def after_loss_during(text):
         sql(a, "CREATE TABLE items (o text, k int, v int, PRIMARY KEY (o, k))")
         sql(a, "INSERT INTO items VALUES ('G', 1), ('G', 2)"), time.sleep(1)
         threading.Thread(target=attempt, args=(b, f"{text} WHERE o = 'G' AND k = 1")).start()
-        time.sleep(0.16), os.kill(sites["B"]["nodes"][0]["pid"], signal.SIGKILL), time.sleep(4)
+        time.sleep(0.5), os.kill(sites["B"]["nodes"][0]["pid"], signal.SIGKILL), time.sleep(4)
         if attempt(a, "UPDATE items SET v = 2 WHERE o = 'G' AND k = 1") == 1:
             not_staged("no fence was left")
         inserts = [attempt(a, f"INSERT INTO items VALUES ('G', {k})") for k in (10, 11, 12) if not time.sleep(3)]

@@ -94,8 +94,9 @@ impl Compiler<'_> {
             return Ok(());
         }
         select.picks_among_ties = ties::picks_among_ties(select);
-        let outline = &self.outlines[select.outline];
-        if select.picks_among_ties || outline.is_volatile || ties::picks_by_clock(select) {
+        if let Some(outline) = self.outlines.get(select.outline)
+            && (select.picks_among_ties || outline.is_volatile || ties::picks_by_clock(select))
+        {
             let outer = self.planning.first_slot..select.first_slot;
             let outer = select.exprs().flat_map(ties::slots_read).filter(|slot| outer.contains(slot)).collect();
             self.unit.chances.insert(Chance {

@@ -150,6 +150,11 @@ impl Outlines {
         self.open.len()
     }
 
+    /// There are none while owners are derived, which plans copies of the statement's queries.
+    pub fn get(&self, query: usize) -> Option<&Outline> {
+        self.all.get(query)
+    }
+
     pub fn note_view(&mut self, view: &Select) {
         self.all[view.outline].hides_rows = view.hides_rows;
     }
