@@ -1,6 +1,6 @@
 //! A port is unreachable only if no way through other ports leads to it.
 
-use tidemark_core::Refusal;
+use tidemark_core::{Message, Refusal};
 
 use super::*;
 
@@ -70,6 +70,14 @@ fn a_write_is_refused_half_a_second_after_the_last_way_to_its_eager_peer_is_cut(
 /// Once with each byte changed in turn, which covers the names of the sender and the receiver.
 #[test]
 fn nothing_that_a_relay_has_altered_is_taken_in() -> Script {
+    /// All but the last field, the format in force along the way, which each relay is meant to write.
+    fn senders_part(message: &Message) -> Vec<u8> {
+        let mut bytes = tidemark_base::encoding::encode(message);
+        let format = bytes.pop().unwrap();
+        assert!(format!("{message:?}").ends_with(&format!("format: Format({format}) }}))")), "{message:?}");
+        bytes
+    }
+
     let mut ports = Ports::with_two_lanes(3)?;
     let mut count = 0;
     ports.cluster.tap_with_detours(move |from, _, message| {
@@ -80,7 +88,7 @@ fn nothing_that_a_relay_has_altered_is_taken_in() -> Script {
                 count += 1;
                 altered[count % bytes.len()] ^= 1;
                 if let Ok(altered) = tidemark_base::encoding::decode(&altered)
-                    && tidemark_base::encoding::encode(&altered) != bytes
+                    && senders_part(&altered) != senders_part(message)
                 {
                     break altered;
                 }
