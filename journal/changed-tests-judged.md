@@ -75,8 +75,8 @@ So the gap was real, since that check excused every commit of such a phase on no
 | The simulated host and log | They shed and sync as the server now does. |
 | Three names that left `open.txt` | Their scripts must now pass. |
 
-Seed 213 of `two_sites_can_be_retired_whenever_they_are_lost` loses a survivor's acknowledged writes. Its check was not weakened, and
-[the bug is open](bugs/second_loss_amid_gathering_empties_copy.md).
+Seed 213 of `two_sites_can_be_retired_whenever_they_are_lost` lost a survivor's acknowledged writes. Its check was not weakened, and
+[the bug has since been fixed](bugs/second_loss_amid_gathering_empties_copy.md).
 
 ## Changed afterwards
 

@@ -29,9 +29,24 @@ In the first pair the host kept the cores waiting, for 20 and 32 s. No run had a
 | its p99.9 at SGSIN | 19.5, 22.6, 12.0 | 20.5, **72.1**, 21.4 |
 | the servers' CPU, in µs a transaction | 708, 624, 628 | 688, 632, 633 |
 
+`15dc0048` was timed in the same way, with 8 s of warm-up: at peak for 15 s, in the `orm` style as above for 12 s, and at peak for 36 s with faults. Those were a leader killed,
+a port cut off for 6 s, and a port killed for 3 s. In the first run of `d253b174` the host kept the cores waiting, for 19 s. No run had a stale plan or a broken invariant.
+
+| ms | `d253b174` | `15dc0048` |
+| --- | --- | --- |
+| a booking's p50 | 3.8, 3.3, 3.3 | 3.4, 3.4, 3.4 |
+| its p99 | 10.8, 7.7, 9.1 | 9.3, 8.2, 9.2 |
+| its p99.9 | 18.5, 11.7, 16.4 | **35.0**, 14.6, 15.8 |
+| a replan's p50 | 447, 450, 443 | 440, 441, 441 |
+| its p99 | 561, 569, 560 | 555, 555, 556 |
+| an `orm` booking's p50 | 27, 25, 26 | **156, 156, 154** |
+| its p99 | 165, 161, 161 | **445, 443, 444** |
+| `orm` bookings' retries, as a count | 5,581, 5,409, 5,519 | **8,155, 8,235, 8,036** |
+| bookings refused under the faults, as a count | 31,646, 32,257, 30,834 | 32,220, 30,845, 31,619 |
+
 ## Changed tests, as judged by readers who had not written them
 
-The Rust ones were only read. All were found as strict, but for these:
+The Rust ones were only read. All were found as strict, the changes to `roles.rs`, `scope.rs` and `detours.rs` among them, but for these:
 
 | test | what was weaker | now |
 | --- | --- | --- |
@@ -42,12 +57,12 @@ The Rust ones were only read. All were found as strict, but for these:
 | `hot_sessions/handovers.rs` | Its last assertion also accepts an error. | It asserts the exact answer. |
 | `a_damaged_or_missing_object_is_named_and_nothing_is_made` | It has no damaged manifest without a sound base. | It has one now. |
 | `earlier_releases_digest_is_no_edit` | It forges a digest, and runs no older program. | `tests/stored` now has real folders of two releases. |
-| `joined_table_shows_row_that_view_hides` | Under today's plan both its queries fail alike, which shows little. | Open. |
+| `joined_table_shows_row_that_view_hides` | Under today's plan both its queries fail alike, which shows little. | Kept: it fails on `d253b174`, and on any plan that seeks by the hidden row. |
 | `a_share_narrows_only_the_table_that_is_written` | A statement that had to succeed is now refused by `each`. | A cost of that fix. |
 | the simulator's `replaced_rows.rs` | A late-lane retry that commits at its lease's tick is dated from its request, whether or not it used an early row. | Open. |
 | its `has_suspended` | It accepts a suspension at the commit or the answer, and another member's word for an emptied node. | Kept: the old check was wrong. |
 | its `retiring.rs` | It excuses any unusable store, and SQL mixes no longer gather while the heir's leader lacks a view. | Open. |
-| `gatherings.rs` | A wait of 3 s drops the case of a source that restarts with a fresh tail. | Open. |
+| `gatherings.rs` | A wait of 3 s drops the case of a source that restarts with a fresh tail. | That case has its own test. |
 
 ## What has had no independent attempt to break it
 

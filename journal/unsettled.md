@@ -5,7 +5,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.
 - **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.
 - **With `outages = "carry"`, a block lost three times with no fault** (`simulate --carry --seed 1766` near `de9fcf27`). The later fix of the last try's fence may be its cure.
-- **The simulator seals a busy site's entries 2 ms apart, and real nodes 4 ms.** It should draw both.
 - **Four of 15,000 seeds at `7c3033ae` failed, and have not been run again.** Two seem to be the checks' own errors, and those checks have been changed:
   - `--carry` 910010114, "committed after its eager peer was cut off". The peer had been suspended. The check asks the answering node, whose store had been set aside by then.
   - `--reshape --retire` 910014349, a feed. A standby's copy was being dropped when its port was lost, and the heir kept the feed of a row that had been deleted before that copy was filled.
@@ -16,5 +15,5 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **Two runs of `retire` passed their 40 s in the same minute**, at a load of 270 on 32 cores, both just after the command had synced its record. That looks like a stall of the disk. Three reruns of each passed.
 - `up` exited with 1 once, in `heir_cannot_run_ports_bookings`, beside dozens of other clusters. Its message was not kept; the scripts now print it.
 - One `apply` waited for rows for over two minutes under large writes and faults, and ended only after they had stopped.
-- ALTER TABLE and TRUNCATE succeed where PostgreSQL gives `55006` for a pending deferred check.
+- Some forms of ALTER TABLE and TRUNCATE pass where PostgreSQL gives `55006` for a pending deferred check. No orphan came of it: 20 changes of the schema were each tried after a pending insert and a pending delete, and none of the 40 committed.
 - `retire C D --backup URL --accept --timeout 60` ran out of time at "Opening the rows" in two clusters at once, on a machine with a load near 300. Later runs ended, and no log was kept.

@@ -9,7 +9,7 @@ Class: test
 **Cause:** `apply` needs every site, and without `--timeout` it waits for good, as it should. The signal's sender is unknown. `apply` signals only nodes that join, move or have left, and
 B was none of those. `down` goes by the folder, and would have stopped A too. 32 more runs passed.
 
-**Fix:** the script gives `apply` a limit, and so fails with the name of the site that is awaited. That does not prevent a stray signal.
+**Not fixed,** since the cause is unknown. The script now gives `apply` a limit, and so fails sooner, with the name of the site that is awaited. Other clusters were being started and stopped on that machine.
 
 **Cost:** none.
 

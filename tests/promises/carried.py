@@ -188,10 +188,18 @@ def settle(entry):
                 return send(connection, entry), run.counts.update(["repeats"])
         except Error as error:
             entry["error"] = str(error)
+            # Only part of an unanswered request may have left a lost port. It is then neither confirmed nor run again.
+            if error.code == "55T07" and entry["outcome"] == "unknown" and run.may_be_lost(entry["owner"], entry["began"]):
+                return run.counts.update(["in doubt"])
             if error.code not in REFUSALS | {"55000"}:
                 break
             time.sleep(0.3)
     run.wrong.append(f"P53, P74: {entry} could not be repeated")
+
+
+def may_lack_rows(entry):
+    """Every port holds all that a booking reads, until B's retirement has begun."""
+    return "B" not in run.struck and "B" in (entry["owner"], entry["other"])
 
 
 def write(connection, site, kind):
@@ -222,8 +230,9 @@ def write(connection, site, kind):
         entry["error"] = str(error)
         run.counts[f"{kind} {error.code}"] += 1
         run.wrong += [f"P51: {entry}"] * (
-            error.code not in REFUSALS | ({"40001"} if entry["is_block"] else set())
+            error.code not in REFUSALS - {"55T03"} | ({"40001"} if entry["is_block"] else set())
             and not (error.code == "55000" and run.has_begun_handover)
+            and not (error.code == "55T03" and may_lack_rows(entry))
         )
         if error.code in (None, "40003", "57P01"):
             entry["outcome"] = "unknown"

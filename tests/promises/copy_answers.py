@@ -4,7 +4,7 @@
 """
 import collections, sys, time
 from random import choice, random, randrange
-from common import cluster, not_staged, verdict
+from common import as_migration, cluster, not_staged, verdict
 from pq import Connection, Error
 
 SCHEMA = """CREATE TABLE t (o text, k int, gone int, a int, b bigint, c smallint, r numeric, PRIMARY KEY (o, k)); CREATE TABLE u (o text, k int, a int, b bigint, c smallint, r numeric, PRIMARY KEY (o, k));
@@ -74,7 +74,9 @@ def answer(connection, text, parameters):
 wrong, counts = [], collections.Counter()
 with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies.t]\nA = ["B"]\n[copies.u]\nA = ["B"]\n', "--memory", "256") as (_, sites):
     owner, holder = Connection(sites["A"]["dsn"]), Connection(sites["B"]["dsn"])
-    position = owner.rows(f"{SCHEMA}; SHOW tidemark.position")[0][0]
+    before, drop, after = SCHEMA.partition("ALTER TABLE t DROP gone;")
+    owner.run(before), owner.run(as_migration(drop))
+    position = owner.rows(f"{after}; SHOW tidemark.position")[0][0]
     holder.run(f"SET statement_timeout = '60s'; SET tidemark.after = '{position}'")
     end = time.time() + int(sys.argv[1])
     while time.time() < end:

@@ -26,9 +26,18 @@ fn rows_after(transactions: u8) -> Vec<u8> {
     (transactions..ROWS + transactions).collect()
 }
 
+/// What D still has of those transactions, beside its rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Tail {
+    Kept,
+    /// Its nodes have crashed at once. One that has lost its last saves makes the tail again from its log.
+    Shaken,
+    /// They have aged out, and its nodes have restarted, so it can send only its rows.
+    Gone,
+}
+
 impl Gathering {
-    /// Unless D `has_tail`, those have aged out of it and its nodes have restarted, so it can send only its rows.
-    fn begin(has_tail: bool) -> Result<Self, Violation> {
+    fn begin(tail: Tail) -> Result<Self, Violation> {
         let plan = plan_of(5, &NAMES);
         let mut mix = Mix::quiet(plan.clone());
         (mix.tuning.sizes.step_versions_max, mix.tuning.upkeep.fill_rows_per_second) = (40, 15);
@@ -46,13 +55,12 @@ impl Gathering {
             cluster.submit(members(A)[0], vec![Op::Delete(berths, key), Op::put(berths, ROWS + key)])?;
             cluster.run_for(millis(80))?;
         }
-        // A crash alone may leave the tail, since a node that has lost its last saves makes it again from its log.
-        if !has_tail {
+        if tail == Tail::Gone {
             cluster.run_for(millis(3000))?;
         }
         lose(&mut cluster, A)?;
         mend(&mut cluster, A, C)?;
-        for node in members(D).into_iter().filter(|_| !has_tail) {
+        for node in members(D).into_iter().filter(|_| tail != Tail::Kept) {
             [Fault::Crash(node), Fault::Start(node, Return::Intact)]
                 .into_iter()
                 .try_for_each(|fault| cluster.inject(fault))?;
@@ -81,7 +89,7 @@ impl Gathering {
 
 /// The source is lost a while after it has sent this many rows.
 fn lose_source_after(rows: u8, after_ms: u64, changes_leader: bool) -> Result<Option<u8>, Violation> {
-    let mut gathering = Gathering::begin(false)?;
+    let mut gathering = Gathering::begin(Tail::Gone)?;
     gathering.await_rows(rows)?;
     gathering.cluster.run_for(millis(after_ms))?;
     let leader = gathering.cluster.roles(C)[0];
@@ -111,7 +119,7 @@ fn giving_up_the_old_copy_too_soon_is_caught() {
 
 /// Returns how much C was sent, and the rows at C and D.
 fn bring_forward() -> Result<(usize, Vec<Vec<u8>>), Violation> {
-    let Gathering { mut cluster, berths, sent, .. } = Gathering::begin(true)?;
+    let Gathering { mut cluster, berths, sent, .. } = Gathering::begin(Tail::Kept)?;
     cluster.run_for(millis(5000))?;
     Ok((sent.get(), seen_at(&mut cluster, &[C, D], berths)))
 }
@@ -126,10 +134,21 @@ fn a_copy_that_is_a_little_behind_gets_only_what_it_has_missed() -> Script {
 
 #[test]
 fn a_copy_that_has_been_brought_forward_outlasts_its_source() -> Script {
-    let mut gathering = Gathering::begin(true)?;
+    let mut gathering = Gathering::begin(Tail::Kept)?;
     gathering.await_rows(3)?;
     gathering.cluster.run_for(millis(100))?;
     assert_eq!(gathering.lose_source()?, Some(3));
+    Ok(())
+}
+
+#[test]
+fn a_copy_is_brought_forward_from_a_source_that_has_just_crashed() -> Script {
+    for (rows, after_ms, left) in [(0, 0, 0), (3, 20_000, 3)] {
+        let mut gathering = Gathering::begin(Tail::Shaken)?;
+        gathering.await_rows(rows)?;
+        gathering.cluster.run_for(millis(after_ms))?;
+        assert_eq!(gathering.lose_source()?, Some(left), "{rows} rows, {after_ms} ms");
+    }
     Ok(())
 }
 
