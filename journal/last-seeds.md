@@ -77,3 +77,9 @@ These 14 are not settled. Each costs only time.
 
 What had ended before a site was given up is replayed on the whole history, with that site's reads and the writes that it will lose (`check_before_loss`).
 For what came later, the checks still take the store's word that a copy is in mid-reseed. The check of standbys still leaves out deletions, large updates and DDL.
+
+## The search at `15dc0048`
+
+| seed | what is known |
+| --- | --- |
+| `--carry` 970001908 | A plain read of a copy that was 13 s behind was made to wait. A reseed had brought prepared rows from within the tick of the copy's kept snapshot, and so just before it. The next reseed moved the gap's start back to them, where no snapshot is kept. The refusal is safe, and ends when the copy catches up. A first guess, that the holder keeps prepared rows which do not concern it, was wrong: the writer leaves those out. Why the holder had not heard of them before was not found. |
