@@ -70,7 +70,7 @@ with tempfile.TemporaryDirectory() as tmp:
         gap = max(later - earlier for earlier, later in zip(times, times[1:]))
         wrong += [f"P141: no write for {gap:.1f} s"] * (gap > 5)
         for it, node in ((it, node) for it in site.values() for node in it["nodes"]):
-            held = {id for id, in sql(connect_node(it, node), "SET tidemark.max_lag = 0; SELECT id FROM t")}
+            held = {id for id, in sql(connect_node(it, node), "SET tidemark.max_lag = 0; SELECT id FROM t WHERE o = 'A'")}
             wrong += [f"P1, P141: {node['name']} lacks acknowledged rows"] * bool(acknowledged.keys() - held)
         for words in ["partition", "A", "B"], ["slow", "A", "100"], ["kill", "A-1"], ["wipe", "A-1"]:
             wrong += [f"P146: `fault {words[0]}` was obeyed"] * (not tidemark(operator, "fault", *words).returncode)

@@ -134,6 +134,8 @@ impl Accumulator {
             _ if self.count == 1 => self.so_far = value.clone(),
             (Kind::Least, _) if *value > self.so_far => {}
             (Kind::Greatest, _) if *value < self.so_far => {}
+            // Of equal values PostgreSQL keeps the last, except for this type.
+            (Kind::Least | Kind::Greatest, Value::Padded(_)) if *value == self.so_far => {}
             (Kind::Least | Kind::Greatest, _) => self.so_far = value.clone(),
             (Kind::BitAnd, _) => self.so_far = (self.so_far.int()? & value.int()?).into(),
             (Kind::BitOr, _) => self.so_far = (self.so_far.int()? | value.int()?).into(),

@@ -25,6 +25,8 @@ with cluster(CLUSTER) as (_, sites):
     sql(connect(sites["B"]), "INSERT INTO closures VALUES ('B', 1)")
     clerk = connect(sites["A"], user="clerk", password="only-the-view")
     assert attempt(clerk, "SELECT teu FROM calls WHERE port = 'A'") == "42501"
-    control, seen = (attempt(clerk, f"SELECT berth FROM affected WHERE port = 'A' AND {it}") for it in ("teu > 10", "is_large(teu)"))
+    control, seen = (
+        attempt(clerk, f"SELECT berth FROM affected WHERE port = 'A' AND {it}") for it in ("teu > 10", "is_large(teu)")
+    )
 assert control == [(1,)], control
 verdict(seen != control, f"with the function: {seen}")

@@ -170,6 +170,7 @@ impl Compiler<'_> {
             ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
             _ if let Some(function) = system::resolve_function(name, &types)? => {
                 self.has_system_call = true;
+                self.volatile_calls += usize::from(function.is_volatile());
                 self.unit.reads_settings |= name == "current_setting";
                 self.unit.looks_up_names |= name != "current_setting";
                 Typed::new(Expr::System(function, self.convert_all(arguments, &function.parameters)?), function.result)

@@ -76,6 +76,7 @@ impl Compiler<'_> {
             self.bind_string(name, sequence.serial);
         }
         self.volatile_calls += usize::from(operation.is_volatile());
+        self.unit.reads_feed |= operation == Operation::FeedCursor;
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
         self.unit.signals |= matches!(operation, Operation::Signal { .. } | Operation::ResetStatistics);
         self.uses.sequence_calls +=

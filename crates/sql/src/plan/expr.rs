@@ -239,6 +239,7 @@ impl Expr {
             Self::Slot(slot) => !vary(*slot),
             Self::Builtin(builtin) => builtin.function.volatility != Volatility::Volatile,
             Self::Call { volatile, .. } => !volatile,
+            Self::System(function, _) => !function.is_volatile(),
             Self::Intrinsic(intrinsic) => {
                 intrinsic.operation == Operation::LocalSite || !intrinsic.operation.is_volatile()
             }

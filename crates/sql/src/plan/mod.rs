@@ -57,6 +57,7 @@ pub struct Plan {
     /// Those of the statement itself. Each function has its own.
     pub requirements: Vec<Requirement>,
     pub chances: BTreeSet<Chance>,
+    pub reads_feed: bool,
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
@@ -137,12 +138,13 @@ impl Data {
     }
 }
 
-/// A part of a statement that could come out otherwise in another run: it is volatile, or picks among ties.
+/// A part of a statement that could come out otherwise in another run: it is volatile, or picks among ties or by the clock.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Chance {
     /// Its [`Select::outline`], unless it is a function or `VALUES`.
     pub query: Option<usize>,
     pub reads_tables: bool,
+    pub is_by_clock: bool,
     /// The columns of the queries around it that it reads.
     pub outer: Vec<Slot>,
 }
@@ -161,6 +163,7 @@ pub struct Unit {
     pub writes: bool,
     pub has_volatile_call: bool,
     pub chances: BTreeSet<Chance>,
+    pub reads_feed: bool,
     pub reads_clock: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
@@ -181,6 +184,13 @@ pub struct Unit {
     pub guesses: Vec<u8>,
     pub wear: Vec<Arc<Wear>>,
     pub bytes: usize,
+}
+
+impl Unit {
+    /// Whether it reads anything that each site has its own of.
+    pub fn reads_local_state(&self) -> bool {
+        self.reads_clock || self.reads_settings || self.looks_up_names || self.reads_system_tables
+    }
 }
 
 /// The literals that PostgreSQL reads once, when a view, a default or a check is made, and that we could read otherwise later.

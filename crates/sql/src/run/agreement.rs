@@ -99,8 +99,7 @@ impl<'plan> Agreement<'plan> {
         while let Some(index) = left.pop() {
             let (routine, links) = &self.plan.routines[index];
             let unit = &routine.unit;
-            let is_local = unit.reads_clock || unit.reads_settings || unit.looks_up_names || unit.reads_system_tables;
-            if routine.volatile || unit.has_volatile_call || is_local && self.subject != Subject::Rows {
+            if routine.volatile || unit.has_volatile_call || unit.reads_local_state() && self.subject != Subject::Rows {
                 return false;
             }
             left.extend(links.iter().filter(|&&link| seen.insert(link)));

@@ -2,6 +2,7 @@
 //! the writes whose parts cannot bear on each other. It goes by the plan alone, so every site comes to the same verdict.
 
 use tidemark_base::Access;
+use tidemark_value::CastContext;
 
 use super::agreement::{Agreement, Subject};
 use crate::catalog::{Catalog, ReferentialAction, Table};
@@ -14,6 +15,8 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
         Ok(())
     } else if plan.routines.iter().any(|(routine, _)| routine.unit.writes) {
         refuse("a function that writes", "Run the statement at each site yourself, for the owners that it writes.")
+    } else if plan.reads_feed {
+        refuse("reading a change feed", "First copy what you need to another table.")
     } else if !keeps_owners(write) {
         refuse("setting the owner column", "Use a plain UPDATE, at a site that writes both owners' rows.")
     } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
@@ -23,7 +26,10 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
         || !plan.chances.iter().all(|chance| concerns_one_site(chance, write))
     {
         let hint = "End each ORDER BY with the primary key's columns, and first store what is drawn once for all rows.";
-        refuse("a volatile query, or a LIMIT, a DISTINCT ON or a window whose order may have ties,", hint)
+        refuse(
+            "a volatile query, or a LIMIT, a DISTINCT ON or a window whose order may have ties or go by the clock,",
+            hint,
+        )
     } else if matches!(&write.kind, WriteKind::Insert(insert) if !agrees_on_owners(write, insert, plan)) {
         let hint = "Give the owner column the owner of the row that is read, or call volatile functions only for other columns.";
         refuse("an INSERT whose rows or owners each site may work out differently", hint)
@@ -113,7 +119,7 @@ fn has_rows_of_tables(query: &Select) -> bool {
 }
 
 fn samples(function: &Unit) -> bool {
-    function.has_volatile_call && function.chances.iter().any(|chance| chance.reads_tables)
+    function.chances.iter().any(|chance| chance.reads_tables && (function.has_volatile_call || chance.is_by_clock))
 }
 
 fn concerns_one_site(chance: &Chance, write: &Write) -> bool {
@@ -170,6 +176,11 @@ fn owners<'plan>(write: &Write, insert: &'plan Insert) -> impl Iterator<Item = &
     given_owners(write, insert).map(move |owner| output(owner).unwrap_or(owner))
 }
 
+/// Without what cannot change an owner's name. An explicit fit cuts it short, and two casts may lead through another type.
 fn uncast(expr: &Expr) -> &Expr {
-    if let Expr::Cast(_, inner) | Expr::Fit(_, _, inner) = expr { uncast(inner) } else { expr }
+    match expr {
+        Expr::Fit(_, context, inner) if *context != CastContext::Explicit => uncast(inner),
+        Expr::Cast(_, inner) => inner,
+        _ => expr,
+    }
 }

@@ -28,6 +28,13 @@ pub struct SystemFunction {
     pub(super) body: Body,
 }
 
+impl SystemFunction {
+    /// Whether a call must be made even if nothing uses its result.
+    pub fn is_volatile(&self) -> bool {
+        self.name == "set_config"
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum Body {
     /// It reads nothing from the store.

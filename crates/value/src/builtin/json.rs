@@ -158,5 +158,8 @@ fn edited(a: &[Value], edit: Edit) -> Result<Value> {
     let complaint =
         if matches!(edit, Edit::Delete) { "cannot delete path in scalar" } else { "cannot set path in scalar" };
     edit::require_container(a[0].str()?, complaint)?;
+    if matches!(a[0].str()?, "[]" | "{}") && matches!(edit, Edit::Delete | Edit::Set { creates: false, .. }) {
+        return Ok(a[0].clone());
+    }
     jsonb(&edit::at_path(a[0].str()?, a[1].elements()?, 0, edit)?)
 }

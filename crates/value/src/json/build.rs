@@ -74,6 +74,7 @@ pub(crate) fn object_of(of: Type, layout: Layout, keys_and_values: &[Value]) -> 
 pub(crate) fn array_of(of: Type, comma: &str, elements: &[Value]) -> Result<Value> {
     let mut out = "[".to_owned();
     for (index, element) in elements.iter().enumerate() {
+        let comma = if element.is_null() { ", " } else { comma };
         out.extend([if index > 0 { comma } else { "" }, &render(element)]);
         check_size(out.len())?;
     }

@@ -94,14 +94,16 @@ impl Compiler<'_> {
             return Ok(());
         }
         select.picks_among_ties = ties::picks_among_ties(select);
+        let is_by_clock = ties::picks_by_clock(select, &self.unit);
         if let Some(outline) = self.outlines.get(select.outline)
-            && (select.picks_among_ties || outline.is_volatile || ties::picks_by_clock(select))
+            && (select.picks_among_ties || outline.is_volatile || is_by_clock)
         {
             let outer = self.planning.first_slot..select.first_slot;
             let outer = select.exprs().flat_map(ties::slots_read).filter(|slot| outer.contains(slot)).collect();
             self.unit.chances.insert(Chance {
                 query: Some(select.outline),
                 reads_tables: !outline.tables.is_empty(),
+                is_by_clock,
                 outer,
             });
         }

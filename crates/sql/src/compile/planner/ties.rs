@@ -6,18 +6,17 @@ use std::ops::Range;
 use tidemark_value::Volatility;
 
 use crate::compile::terms::terms_of;
-use crate::plan::{Comparison, Expr, Part, Select, Slot, Source, Sources, WindowCall, WindowFunction};
+use crate::plan::{Comparison, Expr, Part, Select, Slot, Source, Sources, Unit, WindowCall, WindowFunction};
 use crate::syntax::tree::FrameUnit;
 
 /// Whether its LIMIT, its DISTINCT ON or a window goes by an order in which different rows may be equal.
 pub fn picks_among_ties(query: &Select) -> bool {
     let Source::Unplanned(sources) = &query.source else { return false };
-    let picks = query.limit.is_some() || query.offset.is_some() || !query.distinct_on.is_empty();
     let order = query.sort.iter().map(|key| key.index);
     let order =
         order.chain(query.distinct_on.iter().copied().filter(|_| query.limit.is_none() && query.offset.is_none()));
     let mut windows = query.expansion.iter().flat_map(|it| &it.windows);
-    picks && !decides(order.map(|at| &query.outputs[at]), &query.outputs[..query.width], query, sources)
+    picks(query) && !decides(order.map(|at| &query.outputs[at]), &query.outputs[..query.width], query, sources)
         || windows.any(|windows| {
             windows.passes.iter().filter(|pass| pass.calls.iter().any(tells_peers_apart)).any(|pass| {
                 !decides(pass.sort.iter().map(|key| &windows.inputs[key.index]), &windows.inputs, query, sources)
@@ -25,13 +24,29 @@ pub fn picks_among_ties(query: &Select) -> bool {
         })
 }
 
-/// Whether it has a LIMIT, and an order that goes by the clock or a setting.
-pub fn picks_by_clock(query: &Select) -> bool {
+/// Whether it picks or numbers its rows in an order that may go by the clock or a setting.
+pub fn picks_by_clock(query: &Select, unit: &Unit) -> bool {
+    let Source::Unplanned(sources) = &query.source else { return false };
+    let may_hide_it = unit.reads_local_state() || !unit.callees.is_empty();
+    let is_computed = |slot: &Slot| {
+        let mut tables = sources.list.iter().filter(|it| matches!(it.part, Part::Source(Source::Table(_))));
+        *slot >= query.first_slot && !tables.any(|it| it.row.contains(slot))
+    };
     let is_local = |part: &Expr| match part {
         Expr::Builtin(it) => it.function.volatility == Volatility::Stable,
-        part => matches!(part, Expr::System(..)),
+        Expr::Slot(slot) => may_hide_it && is_computed(slot),
+        Expr::Subquery(_) => may_hide_it,
+        part => matches!(part, Expr::System(..) | Expr::Call { .. }),
     };
-    query.limit.is_some() && query.sort.iter().any(|key| query.outputs[key.index].has_part(&is_local))
+    let order = query.sort.iter().map(|key| key.index).chain(query.distinct_on.iter().copied());
+    let windows = query.expansion.iter().flat_map(|it| &it.windows);
+    let of_windows =
+        windows.flat_map(|it| it.passes.iter().flat_map(|pass| &pass.sort).map(|key| &it.inputs[key.index]));
+    order.filter(|_| picks(query)).map(|at| &query.outputs[at]).chain(of_windows).any(|key| key.has_part(&is_local))
+}
+
+fn picks(query: &Select) -> bool {
+    query.limit.is_some() || query.offset.is_some() || !query.distinct_on.is_empty()
 }
 
 fn tells_peers_apart(call: &WindowCall) -> bool {
