@@ -224,11 +224,11 @@ impl fmt::Display for Report {
             let kinds: Vec<_> = self.kinds.iter().filter_map(of_kind).collect();
             writeln!(out, "local writes     {:.1}% ({})", share * 100.0, kinds.join(", "))?;
         }
-        if let Some(StalePlans { bookings_judged, bookings_stale, staleness_ms_max }) = self.stale_plans {
+        if let Some(StalePlans { bookings_judged, bookings_stale, sales_stale, staleness_ms_max }) = self.stale_plans {
             let percent = bookings_stale as f64 / bookings_judged as f64 * 100.0;
             write!(out, "stale plans      {percent:.3}% ({bookings_stale} of {bookings_judged} bookings")?;
             if bookings_stale > 0 {
-                write!(out, ", by up to {staleness_ms_max:.1} ms")?;
+                write!(out, ", by up to {staleness_ms_max:.1} ms; {sales_stale} sold a slot")?;
             }
             writeln!(out, ")")?;
         }

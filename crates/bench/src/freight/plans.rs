@@ -32,6 +32,7 @@ pub struct Booking {
     pub sent: MachineTime,
     /// As `tidemark.position` shows it. Positions sort as text.
     pub position: String,
+    pub has_sold: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub struct Replan {
 pub struct StalePlans {
     pub bookings_judged: u64,
     pub bookings_stale: u64,
+    /// Those of them that sold a slot. A block that is turned down has only read, so a port that is cut off answers it from its copies.
+    pub sales_stale: u64,
     /// The longest that a plan's replacement had been acknowledged for when a booking that used the plan was sent.
     pub staleness_ms_max: f64,
 }
@@ -81,6 +84,7 @@ impl StalePlans {
                 let replaced = calls.into_iter().chain([site]).filter_map(first_missed).min();
                 if let Some(replaced) = replaced.filter(|&replaced| replaced < booking.sent) {
                     found.bookings_stale += 1;
+                    found.sales_stale += u64::from(booking.has_sold);
                     found.staleness_ms_max = found.staleness_ms_max.max((booking.sent.0 - replaced.0) as f64 / 1e6);
                 }
             }
@@ -119,11 +123,16 @@ mod tests {
         let replan = |&(position, ms): &(&str, u64)| Replan { voyage: 1, answered: at(ms), position: position.into() };
         let route = Route { voyage: 1, calls: [1, 1, 1] };
         let mut logs = BTreeMap::<_, PlanLog>::new();
-        logs.entry("ZADUR").or_default().bookings.push(Booking { route, sent: at(sent_ms), position: position.into() });
+        logs.entry("ZADUR").or_default().bookings.push(Booking {
+            route,
+            sent: at(sent_ms),
+            position: position.into(),
+            has_sold: true,
+        });
         logs.entry(port).or_default().replans.extend(replans.iter().map(replan));
         let logs = logs.iter().map(|(site, log)| (*site, log)).collect();
         let found = StalePlans::find(&crate::freight::standard(1), &logs);
-        assert_eq!(found.bookings_judged, 1);
+        assert_eq!((found.bookings_judged, found.sales_stale), (1, found.bookings_stale));
         (found.bookings_stale == 1).then_some(found.staleness_ms_max)
     }
 

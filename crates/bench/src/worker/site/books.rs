@@ -25,6 +25,7 @@ pub struct Receipt {
     pub exchange: Range<MachineTime>,
     /// Whether it is a booking that got as far as reading all four of its plans.
     pub read_all_plans: bool,
+    pub has_sold: bool,
 }
 
 impl Books {
@@ -92,7 +93,7 @@ impl Books {
 
     /// Replans count outside the window too, since bookings inside it may have missed them.
     pub fn receipt(&mut self, kind: Kind, route: Route, scheduled: Instant, receipt: Receipt) {
-        let Receipt { position, is_local, exchange, read_all_plans } = receipt;
+        let Receipt { position, is_local, exchange, read_all_plans, has_sold } = receipt;
         if kind.replans() {
             let replan = Replan { voyage: route.voyage, answered: exchange.end, position: position.clone() };
             self.tally.plans.replans.push(replan);
@@ -102,7 +103,7 @@ impl Books {
             tally.receipts += 1;
             tally.local_receipts += u64::from(is_local);
             if read_all_plans {
-                self.tally.plans.bookings.push(Booking { route, sent: exchange.start, position });
+                self.tally.plans.bookings.push(Booking { route, sent: exchange.start, position, has_sold });
             }
         }
     }

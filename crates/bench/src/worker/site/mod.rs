@@ -230,6 +230,7 @@ impl Site {
                 is_local: waited_for.value() == Some(""),
                 exchange,
                 read_all_plans: kind.books() && answer != "berth closed",
+                has_sold: answer == "booked",
             };
             self.state.borrow_mut().books.receipt(kind, job.transaction.route, job.scheduled, receipt);
         }
