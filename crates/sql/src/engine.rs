@@ -274,7 +274,7 @@ impl Engine {
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
             unit.reads_settings |= routine.unit.reads_settings;
-            unit.reads_feed |= routine.unit.reads_feed;
+            unit.reads_feed_or_draw |= routine.unit.reads_feed_or_draw;
             unit.reads_sequences |= routine.unit.reads_sequences;
             unit.locks_rows |= routine.unit.locks_rows;
             let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
@@ -309,7 +309,7 @@ impl Engine {
             dependencies,
             requirements: unit.requirements,
             chances: unit.chances,
-            reads_feed: unit.reads_feed,
+            reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,
             wear: unit.wear,
             bytes,

@@ -224,7 +224,7 @@ impl Compiler<'_> {
                 format!("function {} does not exist", signature(&name.to_string(), &types)),
             )
         };
-        self.unit.reads_feed |= is_ours(name, "changes") || is_ours(name, "feed_cursor");
+        self.unit.reads_feed_or_draw |= is_ours(name, "changes") || is_ours(name, "feed_cursor");
         if is_ours(name, "changes") {
             let after = if has_feed_cursor(&arguments) { Type::Text } else { Type::Int8 };
             let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Text, after, Type::Int8], missing)?;

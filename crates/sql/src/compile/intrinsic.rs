@@ -76,7 +76,8 @@ impl Compiler<'_> {
             self.bind_string(name, sequence.serial);
         }
         self.volatile_calls += usize::from(operation.is_volatile());
-        self.unit.reads_feed |= operation == Operation::FeedCursor;
+        self.unit.reads_feed_or_draw |=
+            matches!(operation, Operation::FeedCursor | Operation::CurrentValue | Operation::LastValue);
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
         self.unit.signals |= matches!(operation, Operation::Signal { .. } | Operation::ResetStatistics);
         self.uses.sequence_calls +=

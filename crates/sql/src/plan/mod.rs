@@ -57,7 +57,7 @@ pub struct Plan {
     /// Those of the statement itself. Each function has its own.
     pub requirements: Vec<Requirement>,
     pub chances: BTreeSet<Chance>,
-    pub reads_feed: bool,
+    pub reads_feed_or_draw: bool,
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
@@ -163,7 +163,7 @@ pub struct Unit {
     pub writes: bool,
     pub has_volatile_call: bool,
     pub chances: BTreeSet<Chance>,
-    pub reads_feed: bool,
+    pub reads_feed_or_draw: bool,
     pub reads_clock: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,

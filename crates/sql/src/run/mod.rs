@@ -292,7 +292,7 @@ fn bare_plan(frame_slots: usize) -> Plan {
         dependencies: Default::default(),
         requirements: vec![],
         chances: Default::default(),
-        reads_feed: false,
+        reads_feed_or_draw: false,
         guesses: Default::default(),
         wear: vec![],
         bytes: 0,

@@ -15,8 +15,8 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
         Ok(())
     } else if plan.routines.iter().any(|(routine, _)| routine.unit.writes) {
         refuse("a function that writes", "Run the statement at each site yourself, for the owners that it writes.")
-    } else if plan.reads_feed {
-        refuse("reading a change feed", "First copy what you need to another table.")
+    } else if plan.reads_feed_or_draw {
+        refuse("reading a change feed, currval or lastval", "First copy what you need to another table.")
     } else if !keeps_owners(write) {
         refuse("setting the owner column", "Use a plain UPDATE, at a site that writes both owners' rows.")
     } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
@@ -124,11 +124,24 @@ fn samples(function: &Unit) -> bool {
 
 fn concerns_one_site(chance: &Chance, write: &Write) -> bool {
     let row = write.row..write.row + write.table.columns.len();
-    let is_for_one_row = |slot| matches!(write.kind, WriteKind::Insert(_)) || row.contains(slot);
+    // One row that an INSERT reads may make rows for several owners.
+    let is_for_one_row = |slot| match &write.kind {
+        WriteKind::Insert(Insert { query: Some((query, _)), .. }) => {
+            row.contains(slot) || reads_only_its_share(write) || runs_for_each_row(query, chance)
+        }
+        kind => matches!(kind, WriteKind::Insert(_)) || row.contains(slot),
+    };
     chance.outer.iter().any(is_for_one_row)
         || chance.reads_tables && reads_only_its_share(write)
         || picks_within_owners(write)
             .is_some_and(|query| chance.query == Some(query.outline) || hands_on(query, chance))
+}
+
+/// Whether the `chance` is a subquery among the outputs of `query`.
+fn runs_for_each_row(query: &Select, chance: &Chance) -> bool {
+    let is_it = |part: &Expr| matches!(part, Expr::Subquery(it) if chance.query == Some(it.select.outline));
+    let late = query.late.iter().flat_map(|late| &late.outputs).map(|(_, output)| output);
+    query.outputs.iter().chain(late).any(|output| output.has_part(&is_it))
 }
 
 /// Whether each row of `query` is made from one row of the `chance`, which no other row uses.
