@@ -15,6 +15,6 @@ Carrying the verdict too was given up: it depends on receipts at several sites, 
 
 **Cost.** `55T05` at the heir becomes `55T07` after a restore. So does a request of which only the receipt that every site holds was kept. A base grows by a key for each request of the last day that another member made in a group.
 
-**What it does not cover.** By reading: a log has only its own site's writes. So `restore URL --without P` does not know a request that P never saved and no base has, even if another member has since rewritten that row. Those rows wait for acceptance.
+**What it did not cover.** [A request that no base has](request_repeats_after_restore_without_its_port.md).
 
 **Test.** `tests/defects/backups/backup_forgets_requests_known_by_receipt.py`, with more than a page of ids.

@@ -17,6 +17,6 @@ Refusing the whole load would lose the writes to all the other rows.
 
 **Cost:** until the acceptance, the heir reclaims no deletions and no dropped tables. The command holds the lacking rows' keys in memory.
 
-**Left:** a mend is known by its position. If the lost port's clock was ahead by more than the time from its write to the mend, the mend may not be recognised. That was not tried.
+**Later:** a position alone does not tell a mend [if the port's clock was ahead](mend_loses_to_port_whose_clock_was_ahead.md).
 
 **Test:** `last_writes_undo_mend.py`: an update, an insertion and a deletion, among rows with several versions in several batches. It does not wait for deletions to be collected.

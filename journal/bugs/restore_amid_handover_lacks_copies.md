@@ -8,6 +8,8 @@ Class: availability
 
 **Cause:** by its effects, the saved cluster file lists an idle site like any other, beside the copies of after the handover. The first guess, that an idle site's empty base hid its rows, was wrong.
 
-**Open.** No fix has been tried. The file should have that port as retired.
+**Fix:** the saved file has an idle site as retired. Its own backup is still read, and its heir gets the rows.
 
-**Test:** `restore_amid_handover_lacks_copies.py`, an expected failure.
+**Cost:** none. Files that were saved earlier stay as they are.
+
+**Test:** `restore_amid_handover_lacks_copies.py`.

@@ -22,8 +22,17 @@ the reading begins at one from before the cut.
 
 **Cost:** such a retirement needs `--accept`, also where the store was only a moment ahead of the holders. It needs format 11.
 
-**Left:** the cut says nothing sure of a copy that was being reseeded, filled or dropped, of a fork, or of rows that two lost ports wrote. Those are kept as they are, and
-called incomplete. If the first run had no `--backup`, the copies are open already. A row of over 32 MiB is more than one value of SQL may be, and was not tried. Deletions within a gap of the backup are missed.
+**Later cases:** [two lost members](two_lost_members_lose_saved_writes.md) and [a dropped copy](dropped_copy_keeps_out_saved_writes.md). Since a later version in the copy is now left alone,
+a cut need only be a lower bound. So a copy that was being reseeded or filled is continued too. One risk comes with that, by reading: a fill brings no deletions, so if the backup had
+stalled before a handover began, a row that was deleted in between can come back among the incomplete rows.
+
+**Left:** these are kept as they are, and called incomplete.
+
+- A fork. The backup has one of the two histories, and nothing says which.
+- A dropped copy to which the port had stopped sending. Its end is known as a record's number, and the backup has only positions. Replaying everything could undo deletions that the backup lacks.
+- A group whose second writer is lost during the first one's gathering, which may have taken a copy back in the second's stream.
+
+If the first run had no `--backup`, whole copies are open already. A row of over 32 MiB is more than one value of SQL may be, and was not tried. Deletions within a gap of the backup are missed.
 
 **Test:** `retire_leaves_out_saved_writes_of_cut_off_port.py`, now with a group, deletions, a cascade, a unique index, bases during the cut, a request id, and a row mended between two runs.
 `retire_leaves_lagging_copy_behind_backup.py` has the same mistake where only one holder was behind.

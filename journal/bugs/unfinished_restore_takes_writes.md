@@ -8,6 +8,12 @@ Class: wrong
 
 **Cause:** only incomplete rows are closed during a restore. Other roles are made last, so they cannot do this.
 
-**Open.** No fix has been tried. Closing every owner's rows would make each restore need the `placement_token`, and no constraint can be proved of closed rows.
+**Fix:** a restore makes each table with a mark in the catalog, `awaits_restore`. A write to such a table gets `55T02`, unless it is the restore's own. The marks go last,
+after the request ids. `restore URL --table` does the same.
 
-**Test:** `unfinished_restore_takes_writes.py`, an expected failure.
+Closing every owner's rows was rejected: each restore would need the `placement_token`, and no constraint can be proved of closed rows. A setting on the first administrator
+would not reach the connections that are open already.
+
+**Cost:** a field in a table's entry, set only in format 11. One more change of the schema for each 32 tables. Reads still find the rows so far.
+
+**Test:** `unfinished_restore_takes_writes.py`.

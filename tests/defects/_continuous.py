@@ -12,6 +12,25 @@ import time
 
 from defaults import BIN, not_staged, sql, status, tidemark
 
+SHIM = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += AHEAD;
+    return result;
+}
+"""
+
+
+def clock_ahead(folder, seconds):
+    """The environment under which a program's wall clock is so far ahead."""
+    shim = f"{folder}/../ahead{seconds}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DAHEAD={seconds}", "-o", shim, "-xc", "-"], input=SHIM, text=True, check=True)
+    return {"LD_PRELOAD": shim}
+
 
 @contextlib.contextmanager
 def store():

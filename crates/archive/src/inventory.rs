@@ -46,12 +46,19 @@ pub struct Choice {
     /// Those of the sites to do without that have not saved all up to the position.
     pub incomplete: BTreeSet<String>,
     pub format: Format,
+    /// The commits up to the position that are [left out](Inventory::choose_as_time).
+    pub belated: BTreeSet<Position>,
     removed: BTreeSet<String>,
     pub(crate) sites: BTreeMap<String, Thread>,
     pub(crate) sequels: Vec<Sequel>,
 }
 
 impl Choice {
+    /// Whether the commit at `position` is restored.
+    pub(crate) fn has(&self, position: Position) -> bool {
+        position <= self.position && !self.belated.contains(&position)
+    }
+
     /// How far a site's writes are read, if that is short of the position.
     pub fn end_of(&self, site: &str) -> Option<Position> {
         Some(self.sites.get(site)?.through).filter(|&through| through < self.position)
@@ -241,6 +248,7 @@ impl<'a> Inventory<'a> {
             incomplete,
             removed,
             sites,
+            belated: BTreeSet::new(),
             sequels: Vec::new(),
         })
     }

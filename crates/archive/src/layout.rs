@@ -13,8 +13,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Position, Tick, adapter};
-use tidemark_core::archive::{Company, Coverage};
+use tidemark_base::{Fragment, Position, SiteId, Tick, adapter};
+use tidemark_core::archive::{Company, Coverage, Excerpt};
 use tidemark_core::{LogEntry, LogIndex, Version};
 
 const DELETED: u32 = u32::MAX;
@@ -55,6 +55,9 @@ pub struct Segment {
     /// Whether the site has handed over its rows, so that with this segment the chain has all that it ever writes.
     #[cbor(n(6), default)]
     pub is_final: bool,
+    /// As other sites' excerpts name it. Older releases do not record it.
+    #[n(7)]
+    pub site: Option<SiteId>,
 }
 
 /// A placement that a change has replaced, or is about to.
@@ -76,14 +79,6 @@ impl Segment {
             None => (self.company, self.file),
         }
     }
-}
-
-#[derive(Encode, Decode)]
-pub struct Excerpt {
-    #[n(0)]
-    pub entry: LogIndex,
-    #[cbor(n(1), with = "adapter")]
-    pub items: Bytes,
 }
 
 /// The default is the base of a chain that has the site's whole log.

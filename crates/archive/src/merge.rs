@@ -16,13 +16,15 @@ use tidemark_core::LogIndex;
 use tidemark_core::archive::Replay;
 
 use crate::inventory::Thread;
-use crate::layout::{Segment, pop_row};
+use crate::layout::{Chain, Segment, SegmentName, pop_row};
 use crate::sequel::Later;
 use crate::{Bucket, Choice};
 
 /// Later versions are gathered to this size, so that a hot row is written once for many.
 const GATHERED_BYTES: usize = 16 << 20;
 const SEGMENTS_AHEAD: usize = 16;
+/// This many may wait in memory for one that proves them complete.
+const SEGMENTS_UNPROVED_MAX: usize = 4;
 
 /// Keys in order, each with its value, or `None` if it has been deleted.
 pub type Rows = Vec<(Bytes, Option<Bytes>)>;
@@ -33,7 +35,7 @@ type Catalog = BTreeMap<Bytes, Bytes>;
 type Sink<'a> = &'a (dyn Fn(Rows) -> anyhow::Result<()> + Sync);
 
 struct Merge<'a> {
-    position: Position,
+    choice: &'a Choice,
     /// By owner: how far its authority has all writes, and whose base that is.
     authorities: BTreeMap<OwnerId, (Position, &'a str)>,
     waiting: Mutex<BTreeMap<Position, Rows>>,
@@ -70,10 +72,10 @@ pub fn restore_and_read_on(bucket: &Bucket, choice: &Choice, sink: Sink, later: 
             *best = (through, site.as_str()).max(*best);
         }
     }
-    let merge = Merge { position: choice.position, authorities, waiting: Mutex::default() };
+    let merge = Merge { choice, authorities, waiting: Mutex::default() };
     merge.bases(bucket, choice, sink)?;
     merge.segments(bucket, choice, sink, &|key, position, value| {
-        if position > choice.position {
+        if !choice.has(position) {
             later(key, position, value);
         }
     })
@@ -83,6 +85,29 @@ pub fn restore_and_read_on(bucket: &Bucket, choice: &Choice, sink: Sink, later: 
 fn row_of(key: Bytes, position: Position, value: Option<Bytes>) -> (Bytes, Option<Bytes>) {
     let is_id = Fragment::of(&key).is_requests();
     (key, value.map(|it| if is_id { Provenance::stamp(&it, position).into() } else { it }))
+}
+
+/// Of the segments in which a site has caught up, only the last says by its name how far that got. This reads a long run of them
+/// from its end, and finds how far each is complete.
+fn with_progress(bucket: &Bucket, chain: &Chain, segments: &[SegmentName]) -> anyhow::Result<Vec<SegmentName>> {
+    let (mut names, mut start) = (segments.to_vec(), 0);
+    for run in segments.chunk_by(|one, next| one.complete == next.complete) {
+        let (first, last) = (start, (start + run.len()).min(segments.len() - 1));
+        start += run.len();
+        if run.len() <= SEGMENTS_UNPROVED_MAX {
+            continue;
+        }
+        let (proved, mut complete) = (run[0].complete, segments[last].complete);
+        let later = segments[first + 1..=last].iter().rev().map(|&it| chain.segment(it));
+        for (name, next) in names[first..last].iter_mut().rev().zip(bucket.get_each(later, SEGMENTS_UNPROVED_MAX)) {
+            for excerpt in encoding::decode_sharing::<Segment>(&next?)?.excerpts {
+                let commits = excerpt.commits()?.into_iter().filter(|it| it.position > proved);
+                complete = commits.map(|it| it.position.previous()).fold(complete, Position::min);
+            }
+            name.complete = complete;
+        }
+    }
+    Ok(names)
 }
 
 impl Merge<'_> {
@@ -138,7 +163,8 @@ impl Merge<'_> {
         let mut readers = Vec::new();
         for Thread { chain, base, segments, through } in choice.sites.values() {
             let contents = bucket.get_each(segments.iter().map(|&it| chain.segment(it)), SEGMENTS_AHEAD);
-            let (segments, mut replay) = (segments.iter().zip(contents), Replay::default());
+            let (segments, mut replay) =
+                (with_progress(bucket, chain, segments)?.into_iter().zip(contents), Replay::default());
             base.staged.iter().try_for_each(|staged| take(&mut replay, *through, staged))?;
             readers.push(Reader { segments, replay, entry: base.entry, complete: Position::MIN, through: *through });
         }
@@ -188,7 +214,7 @@ impl Merge<'_> {
 
     /// It takes copies, since a slice would keep its whole object in memory. Notes concern only work on the schema that was under way.
     fn hold(&self, key: &[u8], position: Position, value: Option<&[u8]>) {
-        if position <= self.position && Fragment::of(key) != Fragment::NOTES {
+        if self.choice.has(position) && Fragment::of(key) != Fragment::NOTES {
             let row = row_of(Bytes::copy_from_slice(key), position, value.map(Bytes::copy_from_slice));
             self.waiting.lock().expect("no thread panics").entry(position).or_default().push(row);
         }

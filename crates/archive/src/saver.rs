@@ -12,7 +12,7 @@ use tidemark_base::{BackupSettings, Plan, Position};
 use tidemark_core::archive::{BaseScan, Company, Coverage, Excerpter, Opening, Seed, Standing, Turn};
 use tidemark_core::{EntryId, Log, LogIndex, View};
 
-use crate::layout::{Base, Chain, Excerpt, Former, Head, Segment, SegmentName, head_name, history_folder, push_row};
+use crate::layout::{Base, Chain, Former, Head, Segment, SegmentName, head_name, history_folder, push_row};
 use crate::{Bucket, Inventory, Origin};
 
 const OBJECT_BYTES: usize = 4 << 20;
@@ -87,7 +87,7 @@ struct Tenure {
 
 impl Tenure {
     fn new(head: Head, former: Vec<Former>) -> Self {
-        let excerpter = Excerpter { reached: head.segment.complete };
+        let excerpter = Excerpter::new(head.segment.complete);
         Self { head, base: None, unproved: Some(Position::MIN), proof: None, file: None, former, excerpter }
     }
 }
@@ -350,16 +350,18 @@ impl Job {
         };
         let (mut name, mut excerpts, mut bytes) = (SegmentName { after: previous.last, ..*previous }, Vec::new(), 0);
         let (end, mut turns) = (standing.entry.index, Vec::new());
+        let shares = |owner| standing.shared.contains(&owner);
         while name.last < end && bytes < OBJECT_BYTES {
             let entries = self.source.log().entries(LogIndex(name.last.0 + 1), LogIndex(end.0 + 1), READ_BYTES)?;
             for entry in &entries {
-                let Some(items) = tenure.excerpter.excerpt(entry, &mut turns)? else { continue };
-                bytes += items.len();
-                excerpts.push(Excerpt { entry: entry.id.index, items });
+                let Some(excerpt) = tenure.excerpter.excerpt(entry, shares, &mut turns)? else { continue };
+                bytes += excerpt.items.len();
+                excerpts.push(excerpt);
             }
             let last = entries.last().expect("a log gives at least one");
             (name.last, name.check) = (last.id.index, SegmentName::check_of(last));
         }
+        excerpts.extend(tenure.excerpter.rest(name.last));
         if name.last == end {
             name.complete = name.complete.max(standing.complete);
         }
@@ -376,10 +378,10 @@ impl Job {
         let (saved_at, former) = (Some(wall_clock()), tenure.former.clone());
         let (placement, is_last) = (&standing.plan.placement, name.last == end);
         let is_final = is_last && placement.site_ever_named(&self.site).is_some_and(|it| placement.is_retired(it));
-        let whole_at = is_last.then_some(now);
+        let (whole_at, site) = (is_last.then_some(now), Some(standing.site));
         self.bucket.put_value(
             &chain.segment(name),
-            &Segment { company: standing.company.clone(), file, excerpts, saved_at, former, whole_at, is_final },
+            &Segment { company: standing.company.clone(), file, excerpts, saved_at, former, whole_at, is_final, site },
         )?;
         // A write succeeds in a bare mount point too. It counts only if it lies beside the one before.
         if self.bucket.is_folder() && *previous != (SegmentName { last: previous.last, ..Default::default() }) {

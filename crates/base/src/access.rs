@@ -197,18 +197,33 @@ pub trait Access {
     /// Sets whether the run may use [unaccepted](crate::Withheld::Unaccepted) rows like any others, from here on.
     fn use_unaccepted_rows(&mut self, _is_allowed: bool) {}
 
-    /// Sets which sites a snapshot does not wait for when it reads a group's rows, from here on.
+    /// Sets which sites a snapshot does not wait for when it reads their rows, from here on.
     fn read_without(&mut self, _sites: Vec<SiteId>) {}
+
+    /// What [that](Self::read_without) was last given.
+    fn sites_away(&self) -> &[SiteId] {
+        &[]
+    }
 
     /// Whether `fragment`, at this run's position, is what a lost site has left, and may disagree with its table's other fragments.
     fn may_be_torn(&self, _fragment: Fragment) -> bool {
         false
     }
 
-    /// Whether this site can show a group's `fragment` [without those sites](Self::read_without). If so, how many of their records
-    /// it has had. Of two members, the one with more has the better copy.
+    /// Whether this site can show `fragment` [without those sites](Self::read_without). If so, how many of their records
+    /// it has had. Of two holders, the one with more has the better copy.
     fn remains_of(&self, _fragment: Fragment) -> Option<u64> {
         None
+    }
+
+    /// Whether this site's copy of `fragment` has every write up to the run's position.
+    fn has_whole_copy(&self, _fragment: Fragment) -> bool {
+        false
+    }
+
+    /// Whether a survivor's write to rows of `owner` at `position` came after they were gathered from a lost site's holders.
+    fn follows_gathering(&self, _owner: crate::OwnerId, _position: Position) -> bool {
+        false
     }
 
     /// Whether a change of the schema would be in force everywhere from its own position on, as with one site and one lane.

@@ -18,11 +18,11 @@ pub struct Retention {
     /// Request ids before this have expired.
     #[n(3)]
     pub requests_from: Position,
-    /// The last updates from stalled members of this site's groups. No read may run there, but the versions there are kept,
+    /// The last updates from stalled writers. No read may run there, but the versions there are kept,
     /// for a backup that must look beneath an unfinished reseed.
     #[n(4)]
     pub stream_ends: Option<Vec<Position>>,
-    /// The rank of each other member of this site's groups, and how far its stream has come in either lane. Only a reseed brings
+    /// The rank of each other site, and how far its stream has come in either lane. Only a reseed brings
     /// its later versions. That backup passes over them, so the version beneath them is kept, whoever wrote it.
     #[n(5)]
     pub heard_through: Option<Vec<(Rank, [Position; 2])>>,
@@ -47,8 +47,8 @@ impl Retention {
     }
 
     fn is_beyond_stream(&self, position: Position) -> bool {
-        let mut members = self.heard_through.iter().flatten();
-        members.any(|(rank, through)| position.rank == *rank && position > through[position.lane() as usize])
+        let mut writers = self.heard_through.iter().flatten();
+        writers.any(|(rank, through)| position.rank == *rank && position > through[position.lane() as usize])
     }
 
     /// Whether a deletion of `key` at `position` may go. Every older version must go with it, at once or before it.

@@ -269,6 +269,18 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.remains_of(fragment))
     }
 
+    fn sites_away(&self) -> &[SiteId] {
+        self.inner.sites_away()
+    }
+
+    fn has_whole_copy(&self, fragment: Fragment) -> bool {
+        in_storage(|| self.inner.has_whole_copy(fragment))
+    }
+
+    fn follows_gathering(&self, owner: tidemark_base::OwnerId, position: Position) -> bool {
+        self.inner.follows_gathering(owner, position)
+    }
+
     fn allow_restored_row(&mut self) {
         self.inner.allow_restored_row();
     }

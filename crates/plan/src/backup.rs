@@ -27,6 +27,9 @@ pub struct Restored {
     /// The id of the cluster that was saved.
     pub history: String,
     pub position: String,
+    /// Whether that stands for a time, after which some commits below it were made.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_time: bool,
     /// How many clusters had saved to the same place, any of which may have shown versions to clients.
     pub generation: u16,
     /// Microseconds from the backup's beginning to this restore. An earlier restore that has saved nothing there has fewer.

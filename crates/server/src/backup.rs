@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_archive::{BackupStatus, Origin, Saver, Source};
-use tidemark_base::Plan;
+use tidemark_base::{Placement, Plan};
 use tidemark_core::{Input, Leadership, Log, LogIndex, View};
 use tidemark_store::DiskLog;
 use tokio::sync::{oneshot, watch};
@@ -167,6 +167,12 @@ impl Source for Backup {
     }
 
     fn cluster_file(&self, plan: &Plan) -> String {
-        self.config.file.going_by(plan).to_toml()
+        // A file cannot say that a site is idle, and its heir has its rows by now.
+        let spec = plan.placement.spec();
+        let serving = Placement::new(spec.heirs.keys().fold(spec.as_in_file(), |spec, idle| spec.without(idle)));
+        match serving.site_count() < plan.placement.site_count() {
+            true => self.config.file.going_by(&plan.with_placement(serving, plan)).to_toml(),
+            false => self.config.file.going_by(plan).to_toml(),
+        }
     }
 }

@@ -193,6 +193,10 @@ pub enum Event {
     /// As [`Self::Spread`], but these sites have confirmed it too, and only have a node or a copy that lacks it. From format 11.
     #[n(79)]
     SpreadButForNodes(#[n(0)] Position, #[n(1)] Vec<SiteId>),
+    /// The cluster's time as the entry was proposed. From format 11, an entry that commits anything has it if the site saves a
+    /// continuous backup. It has no effect.
+    #[n(167)]
+    Date(#[n(0)] Tick),
     #[cfg(feature = "next-format")]
     #[n(199)]
     Rehearse,

@@ -2,8 +2,8 @@
 
 Class: wrong
 Promise: docs/continuous-backups.md: "a restore goes back to any moment that you choose".
-Cause: a commit has a position and no wall time. Segments have one, but only once for each `every`.
-Right outcome: the restored cluster lacks the mistake.
+Cause: a commit had a position and no wall time. Segments have one, but only once for each `every`.
+Right outcome: the restored cluster lacks the mistake, and has what the other site had committed just before TIME, at a higher position.
 """
 
 import datetime
@@ -13,18 +13,25 @@ from _continuous import is_saved, position, restored, said, store
 from _limits import patiently
 from defaults import cluster, connect, not_staged, sql, verdict
 
-CLUSTER = """[sites]\nA = 1\nB = 1\n[links]\nA.B = 600\n[copies.t]\nA = ["B"]
+CLUSTER = """[sites]\nA = 1\nB = 1\n[links]\nA.B = 900\n[copies.t]\nA = ["B"]
 [settings]\norder = ["A", "B"]\nlanes = "off"\n[backup]\nto = "%s"\n"""
 
 with store() as (_, url):
     with cluster(CLUSTER % url) as (_, sites):
         patiently(sites["B"], "CREATE TABLE t (port text PRIMARY KEY); INSERT INTO t VALUES ('B')", 60)
         b = connect(sites["B"])
+        patiently(sites["A"], "CREATE TABLE own (port text PRIMARY KEY)", 60)
+        sql(a := connect(sites["A"]), "INSERT INTO own VALUES ('A')")
         moment = time.time()
+        # The cluster's time may be a little behind this script's.
+        time.sleep(0.05)
         sql(b, "DELETE FROM t WHERE port = 'B'")
-        int(position(b)[:16], 16) < moment * 1e6 or not_staged("B's clock does not trail")
+        position(b) < position(a) or not_staged("B's clock does not trail")
         until = datetime.datetime.fromtimestamp(moment, datetime.UTC).isoformat()
         is_saved(url, until, limit=60) or not_staged("that time is not saved")
     with restored(url, "--until", until) as (done, _, sites):
-        rows = patiently(sites["B"], "SELECT * FROM t WHERE port = 'B'") if sites else said(done)
-verdict(rows != [("B",)], f"restored to before the DELETE, B has {rows}")
+        sites or verdict(True, said(done))
+        rows = [
+            patiently(sites[site], f"SELECT * FROM {table} WHERE port = '{site}'") for site, table in (("B", "t"), ("A", "own"))
+        ]
+verdict(rows != [[("B",)], [("A",)]], f"restored to between the INSERT and the DELETE, the rows are {rows}")

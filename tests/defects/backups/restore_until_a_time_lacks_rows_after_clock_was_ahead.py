@@ -11,33 +11,19 @@ Right outcome: the restore has every row that was acknowledged well before TIME,
 """
 
 import os
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _continuous import becomes, check, restored, said, store
+from _continuous import becomes, check, clock_ahead, restored, said, store
 from _limits import patiently
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
-
-SHIM = """
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += AHEAD;
-    return result;
-}
-"""
 
 
 def restart(folder, ahead=0):
     """Stops the cluster, and starts it with wall clocks that are so many seconds ahead."""
     tidemark(folder, "down").check_returncode()
-    shim = f"{folder}/../ahead{ahead}.so"
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DAHEAD={ahead}", "-o", shim, "-xc", "-"], input=SHIM, text=True, check=True)
-    tidemark(folder, "up", "--detach", "--stop-with", str(os.getpid()), env=os.environ | {"LD_PRELOAD": shim}).check_returncode()
+    environment = os.environ | clock_ahead(folder, ahead)
+    tidemark(folder, "up", "--detach", "--stop-with", str(os.getpid()), env=environment).check_returncode()
 
 
 def run(ahead):

@@ -1,9 +1,9 @@
 """While `restore FOLDER` is unfinished, an application that logs in as the first administrator sells a seat that the backup has as sold.
 
 Class: wrong
-Promise: P115, a restore reproduces the rows. docs/backups.md only advises: "Keep applications away until it ends".
-Cause: crates/tidemark/src/commands/backup/restore.rs closes only incomplete rows to writers.
-Right outcome: the sale is refused.
+Promise: P115, a restore reproduces the rows.
+Cause: crates/tidemark/src/commands/backup/restore.rs closed only incomplete rows to writers.
+Right outcome: the sale is refused. Once the restore has been run again, that seat is sold and the next is for sale.
 """
 
 import subprocess
@@ -11,7 +11,7 @@ import tempfile
 
 from _continuous import becomes
 from _limits import must, patiently
-from defaults import BIN, attempt, cluster, connect, not_staged, sql, verdict
+from defaults import BIN, attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 ONE, SEATS = "[sites]\nA = 1\n", 300_000
 
@@ -26,5 +26,10 @@ with tempfile.TemporaryDirectory() as tmp:
         has_table = becomes(lambda: attempt(a, "SELECT 1 FROM sold WHERE false") == [], 60, 0.002)
         restore.kill()
         has_table or not_staged("the restore made no table")
-        sale = patiently(sites["A"], f"INSERT INTO sold VALUES ('A', {SEATS})", 3)
-verdict(sale == 1, f"the sale of the last seat got {sale}")
+        restore.wait()
+        sell = "INSERT INTO sold VALUES ('A', {})".format
+        early = patiently(sites["A"], sell(SEATS), 3)
+        early != "23505" or not_staged("the last row is back already")
+        again = tidemark(folder, "restore", f"{tmp}/saved").returncode
+        seen = [early, again, patiently(sites["A"], sell(SEATS)), patiently(sites["A"], sell(SEATS + 1))]
+verdict(seen != ["55T02", 0, "23505", 1], f"the sale of the last seat, the second run, that sale and another: {seen}")

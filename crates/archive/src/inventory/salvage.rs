@@ -106,6 +106,7 @@ impl Inventory<'_> {
             format,
             removed,
             sites,
+            belated: BTreeSet::new(),
             sequels: Vec::new(),
         })
     }

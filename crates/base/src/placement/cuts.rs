@@ -49,22 +49,26 @@ impl PlacementSpec {
 }
 
 impl Placement {
-    /// Whether the gathered copy of `part` is closed, and lacks exactly those writes of one lost site that its [`Cut`] does not
-    /// cover. A backup's versions of those rows can be put on top, unless an administrator has mended them since.
+    /// Whether the gathered copy of `part` is closed, and lacks only such writes of lost sites as their [`Cut`]s do not cover.
+    /// A backup's versions of those rows can be put on top, unless the copy has later ones or an administrator has mended them.
     pub fn can_be_continued(&self, part: (LayoutId, OwnerId)) -> bool {
         let key = self.listed(part);
-        let [loss] = Vec::from_iter(self.spec.losses().filter(|it| it.holders.contains_key(&key)))[..] else {
-            return false;
+        let losses = Vec::from_iter(self.spec.losses().filter(|it| it.holders.contains_key(&key)));
+        let has_cut = |loss: &&Loss| {
+            // An earlier gathering has gone by one writer's stream, and may have taken a copy back in another's.
+            let may_be_behind = losses.len() > 1 && loss.spread.contains_key(&key);
+            loss.source(part).or(loss.source(key)).is_some()
+                && [key, part].iter().all(|&it| loss.follows_stream(it))
+                && !may_be_behind
         };
-        let end = loss.source(key).and_then(|source| loss.ends.as_ref()?.get(&source));
-        let is_plain = [key, part].iter().all(|&it| loss.follows_stream(it)) && !loss.spread.contains_key(&key);
-        end.is_some_and(|it| it.is_clean && !it.is_filled) && is_plain && !loss.is_whole(key)
+        losses.first().is_some_and(|loss| !loss.is_whole(key)) && losses.iter().all(has_cut)
     }
 
     /// Whether `site` writes a copy that [can be continued](Self::can_be_continued).
     pub fn may_get_last_writes(&self, site: SiteId) -> bool {
         self.spec.losses().any(|loss| {
-            let mut written = loss.holders.keys().filter(|part| self.writers(part.1).contains(&site));
+            let mut written =
+                loss.holders.keys().chain(loss.leftovers.keys()).filter(|part| self.writers(part.1).contains(&site));
             written.any(|&part| self.cut(loss.site, part).is_some() && self.can_be_continued(part))
         })
     }
@@ -72,7 +76,10 @@ impl Placement {
 
 impl Loss {
     fn follows_stream(&self, key: (LayoutId, OwnerId)) -> bool {
-        !self.leftovers.contains_key(&key) && self.fork_beside(key).is_none()
+        let end = self.source(key).and_then(|source| self.ends.as_ref()?.get(&source));
+        let has_every_record =
+            !self.leftovers.contains_key(&key) || end.is_some_and(|it| it.record_of_dropped == it.record);
+        has_every_record && self.fork_beside(key).is_none()
     }
 
     /// Once the ends are agreed.

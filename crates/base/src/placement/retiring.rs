@@ -437,6 +437,11 @@ impl Placement {
         self.withheld(fragment) == Some(Withheld::Sealed)
     }
 
+    /// Whether a backup without the sites that are `away` may find `fragment` only at sites that do not write it.
+    pub fn is_left_to_copies(&self, fragment: Fragment, away: &[SiteId]) -> bool {
+        self.is_sealed(fragment) || self.writers(fragment.owner).iter().all(|it| away.contains(it))
+    }
+
     /// The losses whose stream ends the change from this placement to `new` agrees on, if it is such a change.
     pub(super) fn losses_agreed_by<'a>(&self, new: &'a Self) -> impl Iterator<Item = &'a Loss> + use<'a> {
         let is_sealed = self.sealed_sites().next().is_some();

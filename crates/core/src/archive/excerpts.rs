@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Plan, Position, Stage};
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Plan, Position, SiteId, Stage, Tick, adapter};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::{Piece, StageId};
 use tidemark_wire::schema::SchemaEvent;
-use tidemark_wire::stream::{Item, Update};
+use tidemark_wire::stream::{Item, Update, Write};
 
 use crate::codec::{decode_sharing, encode};
 use crate::large_update::{FeedOrder, LargeUpdate};
-use crate::{DiskError, LogEntry, Version};
+use crate::{DiskError, LogEntry, LogIndex, Version};
 
 /// A step of a change of placement, as far as it bears on what was in force when.
 pub struct Turn {
@@ -22,21 +23,80 @@ pub struct Turn {
     pub through: Position,
 }
 
+/// What a backup keeps of one entry.
+#[derive(Encode, Decode)]
+pub struct Excerpt {
+    #[n(0)]
+    pub entry: LogIndex,
+    #[cbor(n(1), with = "adapter")]
+    pub items: Bytes,
+    /// See [`Event::Date`].
+    #[n(2)]
+    pub date: Option<Tick>,
+    /// The last update of each other site that has come since the excerpt before. Whatever the clocks say, the site committed this
+    /// entry after those.
+    #[n(3)]
+    pub heard: Option<BTreeMap<SiteId, Position>>,
+}
+
+pub struct Commit {
+    pub position: Position,
+    /// If so, it is in every site's excerpts, from when that has heard of it.
+    pub changes_schema: bool,
+}
+
+impl Excerpt {
+    pub fn commits(&self) -> Result<Vec<Commit>, DiskError> {
+        let commit = |item| match item {
+            Item::Update(update) if update.fragments().any(|it| !it.is_receipts()) => {
+                Some(Commit { position: update.position, changes_schema: update.fragments().any(|it| it.is_catalog()) })
+            }
+            _ => None,
+        };
+        Ok(decode_sharing::<Vec<Item>>(&self.items)?.into_iter().filter_map(commit).collect())
+    }
+}
+
+/// Dates an entry that a backup will have a commit of.
+pub(crate) fn date(events: &mut Vec<Event>, time: Tick) {
+    if events.iter().any(|it| matches!(it, Event::Publish(Item::Update(_)) | Event::Schema(SchemaEvent::Adopt(_)))) {
+        events.push(Event::Date(time));
+    }
+}
+
 /// Reads one site's entries, in the order of its log.
-#[derive(Clone, Copy)]
 pub struct Excerpter {
     /// How far the site had got, by its clock or its commits.
-    pub reached: Position,
+    reached: Position,
+    heard: Option<BTreeMap<SiteId, Position>>,
 }
 
 impl Excerpter {
+    pub fn new(reached: Position) -> Self {
+        Self { reached, heard: None }
+    }
+
     /// The site's own updates and their pieces, and the changes of the catalog that it has adopted. `None` if there are none.
-    pub fn excerpt(&mut self, entry: &LogEntry, turns: &mut Vec<Turn>) -> Result<Option<Bytes>, DiskError> {
+    ///
+    /// Its updates to rows that it `shares` may build on a request that another member never saves. So it keeps those ids too.
+    pub fn excerpt(
+        &mut self,
+        entry: &LogEntry,
+        shares: impl Fn(OwnerId) -> bool,
+        turns: &mut Vec<Turn>,
+    ) -> Result<Option<Excerpt>, DiskError> {
         let events: Vec<Event> = if entry.data.is_empty() { Vec::new() } else { decode_sharing(&entry.data)? };
         let has_late_lane = events.iter().any(|it| matches!(it, Event::AdvanceLate { .. }));
-        let mut items = Vec::new();
+        let (mut items, mut date) = (Vec::new(), None);
         for event in events {
             match event {
+                Event::Date(time) => date = Some(time),
+                Event::Receive { writer, .. } | Event::Reseed { writer, .. } | Event::Fill { source: writer, .. } => {
+                    for update in event.updates() {
+                        self.heard.get_or_insert_default().insert(writer, update.position);
+                        items.extend(receipts_in(update, &shares).map(Item::Update));
+                    }
+                }
                 Event::Advance(_) if has_late_lane => {}
                 Event::Advance(tick) | Event::AdvanceLate { clock: tick, .. } => {
                     self.reached = self.reached.max(Position { tick, ..Position::MIN });
@@ -53,7 +113,13 @@ impl Excerpter {
                 _ => {}
             }
         }
-        Ok((!items.is_empty()).then(|| encode(&items)))
+        let entry = entry.id.index;
+        Ok((!items.is_empty()).then(|| Excerpt { entry, items: encode(&items), date, heard: self.heard.take() }))
+    }
+
+    /// What has been heard since the last excerpt, up to `entry`. Another reader may go on from there.
+    pub fn rest(&mut self, entry: LogIndex) -> Option<Excerpt> {
+        Some(Excerpt { entry, heard: Some(self.heard.take()?), items: encode(&Vec::<Item>::new()), date: None })
     }
 
     fn turn(&self, Adoption { step, change, .. }: &Adoption) -> Option<Turn> {
@@ -65,6 +131,14 @@ impl Excerpter {
         };
         Some(Turn { old: change.as_ref().map(|it| it.old.to_plan()), through })
     }
+}
+
+/// Only their keys, as in a base.
+fn receipts_in(update: &Update, shares: impl Fn(OwnerId) -> bool) -> Option<Update> {
+    let is_kept = |it: Fragment| it.is_receipts() && it.placed_as().0 >= LayoutId::PRIVATE && shares(it.owner);
+    let receipts = update.writes.iter().filter(|it| is_kept(Fragment::of(&it.key)));
+    let keys = Vec::from_iter(receipts.map(|it| Write { value: Bytes::new(), ..it.clone() }));
+    (!keys.is_empty()).then(|| Update::whole(update.position, keys))
 }
 
 /// Reads one site's excerpts, each once and in the order of its log.

@@ -12,15 +12,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Format, Formats, Fragment, Placement, Plan, Position, Stage};
+use tidemark_base::{Format, Formats, Fragment, OwnerId, Placement, Plan, Position, SiteId, Stage};
 
 pub use self::base::{BaseScan, Coverage, Opening};
-pub use self::excerpts::{Excerpter, Replay, Turn};
+pub(crate) use self::excerpts::date;
+pub use self::excerpts::{Commit, Excerpt, Excerpter, Replay, Turn};
 pub use self::seed::Seed;
 use crate::{EntryId, View};
 
 /// What a site's log proves, up to one entry.
 pub struct Standing {
+    pub site: SiteId,
+    /// The owners whose rows both it and another site write, or have written.
+    pub shared: BTreeSet<OwnerId>,
     pub entry: EntryId,
     /// Drawn when the site's log began. A site that has lost all its disks has another.
     pub founding: u64,
@@ -61,7 +65,19 @@ impl Standing {
         let writing = if context.stage() < Stage::Fence { &plan.placement } else { placement };
         let format = frontier.changes.course.format.max(Formats::KNOWN.oldest);
         let company = Company { number: plan.placement.spec().number, ..Company::of(placement, writing, format) };
-        Self { founding: frontier.stream_id.map_or(0, |id| id.0), entry: view.applied, complete, company, plan }
+        let site = view.site();
+        let is_shared =
+            |&owner: &OwnerId| placement.authors(owner).len() > 1 && placement.authors(owner).contains(&site);
+        let shared = placement.owners().filter(is_shared).collect();
+        Self {
+            site,
+            shared,
+            founding: frontier.stream_id.map_or(0, |id| id.0),
+            entry: view.applied,
+            complete,
+            company,
+            plan,
+        }
     }
 }
 

@@ -112,8 +112,11 @@ impl Node {
         if let Some(time) = self.leader.as_ref().map(Leader::earliest_time).filter(is_far) {
             self.time.lead(now, time);
         }
-        let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
+        let Some(mut events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
         self.check_format()?;
+        if self.context.plan.settings.backup.is_some() && self.format() >= tidemark_base::Format::ELEVEN {
+            crate::archive::date(&mut events, self.time.at(now));
+        }
         let leader = self.leader.as_mut().expect("it has just been polled");
         let index = match leader.is_gathering() {
             true => {
@@ -163,6 +166,7 @@ fn awaited_by(event: &Event) -> MemberSet {
         Event::Conclude { origin, .. } => MemberSet::of(origin.member),
         Event::Publish(Item::Update(_) | Item::Notice { .. })
         | Event::Receive { .. }
+        | Event::Date(_)
         | Event::Advance(_)
         | Event::AdvanceLate { .. } => MemberSet::default(),
         _ => MemberSet::ALL,

@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fate, Fragment, Keeper, LaneTerms, Mode, Page,
-    Placement, Position, Provenance, RequestRecord, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
-    Trace,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fate, Fragment, Keeper, Keys, LaneTerms, Mode,
+    OwnerId, Page, Placement, Position, Provenance, RequestRecord, Row, SchemaBarrier, Scratch, SiteId, Span, Spill,
+    Stop, Summary, Trace,
 };
 
 use super::memo::Scan;
 use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BETWEEN_CHECKS, units_to_read};
 use crate::Version;
+use crate::rules::Read;
 
 impl Access for Run<'_> {
     fn placement(&self) -> &Placement {
@@ -191,11 +192,25 @@ impl Access for Run<'_> {
             true => self.may_salvage(fragment),
             false => !self.frontier.new_copies.is_newer_than(self.at, fragment),
         };
-        let is_held = self.view.context.holding(fragment).is_some();
-        let is_member = placement.writers(fragment.owner).contains(&self.site());
         let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.is_sealed_site(site);
         let away = placement.authors(fragment.owner).iter().filter(is_away).filter(|&&site| site != self.site());
-        (is_readable && is_held && is_member).then(|| away.map(|&site| self.frontier.stream_end(site).record).sum())
+        (is_readable && self.holds(fragment)).then(|| away.map(|&site| self.frontier.stream_end(site).record).sum())
+    }
+
+    fn sites_away(&self) -> &[SiteId] {
+        &self.away
+    }
+
+    fn has_whole_copy(&self, fragment: Fragment) -> bool {
+        let span = fragment.span();
+        let read = Read { keys: Keys::Span(&span.start, &span.end), summary: None };
+        let holding = self.view.context.holding(fragment);
+        holding.is_some_and(|it| self.frontier.limits(self.placement(), it, read, self.at).next().is_none())
+    }
+
+    fn follows_gathering(&self, owner: OwnerId, position: Position) -> bool {
+        let was_torn = |at| self.frontier.new_copies.was_torn(at, owner);
+        was_torn(Position::MIN) && !was_torn(position)
     }
 
     /// A run commits only above all that it has seen. Another writer of a group's rows needs this site's mark to get that far,

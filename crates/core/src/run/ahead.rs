@@ -103,6 +103,7 @@ impl Rewritten {
         match event {
             Event::Advance(_)
             | Event::AdvanceLate { .. }
+            | Event::Date(_)
             | Event::Conclude { .. }
             | Event::Spread(..)
             | Event::SpreadThrough(_)

@@ -162,9 +162,13 @@ impl Run<'_> {
         if issuer == site || !placement.is_retired(issuer) && !self.away.contains(&issuer) {
             return Ok(Vec::new());
         }
-        let is_written = |it: &Fragment| placement.writers(it.owner).contains(&site) || self.has_kept(*it);
-        let written = self.frontier.receipts_from(issuer).filter(is_written);
-        let fragments = BTreeSet::from_iter(written.chain([everywhere]).filter(|&it| self.holds(it)));
+        let is_saved = |&it: &Fragment| {
+            placement.writers(it.owner).contains(&site)
+                || self.has_kept(it)
+                || placement.is_left_to_copies(it, &self.away)
+        };
+        let saved = self.frontier.receipts_from(issuer).filter(is_saved);
+        let fragments = BTreeSet::from_iter(saved.chain([everywhere]).filter(|&it| self.holds(it)));
         let mut after = Bytes::copy_from_slice(after);
         loop {
             // Beyond the first of the pages' ends, some fragment has yet to be read.

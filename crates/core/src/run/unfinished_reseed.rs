@@ -1,7 +1,7 @@
-//! Keeps out of a backup what a member that is away had sent of a reseed.
+//! Keeps out of a backup what a site that is away had sent of a reseed.
 //!
 //! A reseed brings rows in the order of their keys, so until it ends the copy has parts of transactions. The read rule keeps
-//! everyone from those versions, so this site has built nothing on them. A backup without that member waives the rule, and takes
+//! everyone from those versions, so this site has built nothing on them. A backup without that site waives the rule, and takes
 //! instead the versions that they replace. [`Retention::stream_ends`](crate::Retention::stream_ends) keeps those.
 
 use tidemark_base::{Direction, Fragment, Position, Span};

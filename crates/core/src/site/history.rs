@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Placement, Position, SiteId};
+use tidemark_base::{Fragment, Placement, Position};
 use tidemark_wire::event::{GarbageCollection, KeptCopy};
 use tidemark_wire::promises::PreparedRows;
 
@@ -87,9 +87,10 @@ impl History {
             }
         }
         let settled = limits.into_iter().fold(unsettled_from.min(horizon), Position::min);
-        let stream_ends = pins.first().map(|&pin| members_ends(placement, frontier, pin..horizon));
-        let heard = |member| (placement.rank(member), frontier.inbox(member).heard_through());
-        let heard_through = pins.first().map(|_| fellow_members(placement, frontier.site()).map(heard).collect());
+        let stream_ends = pins.first().map(|&pin| stream_ends(frontier, pin..horizon));
+        let heard = |writer| (placement.rank(writer), frontier.inbox(writer).heard_through());
+        let others = placement.sites().filter(|&site| site != frontier.site());
+        let heard_through = pins.first().map(|_| others.map(heard).collect());
         let pins = pins.into_iter().collect();
         self.retention = Retention { horizon, pins, settled, requests_from, stream_ends, heard_through };
     }
@@ -107,17 +108,9 @@ impl History {
     }
 }
 
-/// The other members of the groups of `site`.
-fn fellow_members(placement: &Placement, site: SiteId) -> impl Iterator<Item = SiteId> {
-    let groups = move || placement.owners().map(|owner| placement.writers(owner)).filter(move |it| it.contains(&site));
-    placement.sites().filter(move |other| *other != site && groups().any(|it| it.contains(other)))
-}
-
-/// The positions `within` at which the last update in either lane came from another member of one of the site's groups.
-fn members_ends(placement: &Placement, frontier: &Frontier, within: Range<Position>) -> Vec<Position> {
-    let groups = || placement.owners().map(|owner| placement.writers(owner)).filter(|it| it.contains(&frontier.site()));
-    let members = frontier.inboxes.by_writer().filter(|(writer, _)| groups().any(|it| it.contains(writer)));
-    members.flat_map(|(_, inbox)| inbox.last_update).filter(|end| within.contains(end)).collect()
+/// The positions `within` at which the last update in either lane came from another site.
+fn stream_ends(frontier: &Frontier, within: Range<Position>) -> Vec<Position> {
+    frontier.inboxes.by_writer().flat_map(|(_, inbox)| inbox.last_update).filter(|end| within.contains(end)).collect()
 }
 
 /// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.

@@ -95,6 +95,9 @@ pub struct Table {
     /// Whether a bare `seq` that comes with its name may be from another feed. See [`super::former_names`].
     #[cbor(n(34), default)]
     pub follows_other_feed: bool,
+    /// Whether a restore has yet to bring back all of the backup that it is from. Until then nobody else writes it.
+    #[cbor(n(35), default)]
+    pub awaits_restore: bool,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -205,6 +208,7 @@ impl Table {
             version_base: 0,
             feed_bases: vec![],
             has_wide_rows: false,
+            awaits_restore: false,
             rules_on_trial: vec![],
             rows_since: None,
             earlier_floors: None,
@@ -243,6 +247,10 @@ impl Table {
         }
         self.follows_other_feed = !self.takes_bare_seq();
         self.made_by = Some(self.made_by.unwrap_or(0).wrapping_add(1));
+    }
+
+    pub fn await_restore(&mut self, wanted: Option<bool>, format: tidemark_base::Format) {
+        self.awaits_restore = wanted.unwrap_or(self.awaits_restore) && format >= tidemark_base::Format::ELEVEN;
     }
 
     /// Whether all its rows are from the transaction that has read this definition.

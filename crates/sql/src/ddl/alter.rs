@@ -333,6 +333,7 @@ fn set_options(mut table: Table, options: &TableOptions, statement: &mut Stateme
     let old = table.clone();
     table.accepts_ids = options.accepts_ids.unwrap_or(table.accepts_ids);
     table.has_wide_rows = options.has_wide_rows.unwrap_or(table.has_wide_rows);
+    table.await_restore(options.awaits_restore, catalog.access.format());
     let ownership = match Ownership::declared(&table, options, catalog)? {
         Some(Ownership::Home(site)) if table.home.as_ref() != Some(&site) => Ownership::Home(site),
         Some(Ownership::Column(owner)) if owner != table.key[0] => {

@@ -13,8 +13,8 @@ use crate::error::{Result, sqlstate};
 
 /// `tidemark.restore_writes(keys, values, positions)`. NULL deletes.
 ///
-/// Each position is that of the row's first write which the copy lacks. A row that another site has written or deleted after that
-/// stays as it is. Returns how many of those differ from the backup.
+/// Each position is that of its value. A row that has been written or deleted since then, or since it was gathered, stays as it is.
+/// Returns how many rows a survivor has made to differ from the backup.
 pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &mut dyn Access) -> Result<Value> {
     require_administrator(access)?;
     let tables = Catalog::new(access).tables()?;
@@ -35,12 +35,16 @@ pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &m
                 SqlError::new(sqlstate::UNDEFINED_TABLE, "that row's table has been dropped or rewritten").into()
             );
         };
-        let later = access.last_written(&key)?.filter(|&it| it > position);
-        let placement = access.placement();
-        if later
-            .is_some_and(|it| placement.has_committer(it) && !placement.is_committer(placement.committer(it), position))
-        {
+        let (written, placement) = (access.last_written(&key)?, access.placement());
+        // The lost site's clock may have been ahead, so a mend need not be after its write.
+        let is_mend = |it: Position| {
+            placement.sites().any(|site| placement.is_committer(site, it))
+                && (it > position || access.follows_gathering(Fragment::of(&key).owner, it))
+        };
+        if written.is_some_and(is_mend) {
             kept += i64::from(access.get(&key)?.map(|row| row.value).as_deref() != bytes_of(value));
+        } else if written >= Some(position) {
+            continue;
         } else if let Some(value) = bytes_of(value) {
             table.decode(&key, value, access.placement(), &mut vec![Value::Null; table.columns.len()])?;
             access.put(key, Bytes::copy_from_slice(value))?;

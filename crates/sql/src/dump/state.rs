@@ -7,6 +7,8 @@
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.
 //! - `remains`: a group that this member can show without the sites that are away, and how many of their records it has had.
+//! - `holders`: a table, and in words an owner whose writers are away or lost, and the sites that should have a copy of those rows.
+//! - `copy`: a table, such an owner, and how good this site's copy is. That is as for `remains`, or the highest number if it is whole.
 //! - `traced`: a site that is retired or away, and of which `tidemark.traced_request_ids` has some.
 //! - `identity`, `owner column` or `home`, `version base`: of the table with that name, which has its schema.
 //! - `id column`, `id sequence`: of a table that accepts ids, and whose owner is outside its key.
@@ -44,7 +46,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
             add("kept", name, String::new());
         }
         let may_have_rows = tables.iter().filter(|table| table.home.as_ref().is_none_or(|home| home == name));
-        let fragments = may_have_rows.map(|table| Fragment { table: table.id, owner });
+        let fragments = may_have_rows.clone().map(|table| Fragment { table: table.id, owner });
         if fragments.clone().any(|it| placement.withheld(it).is_some()) {
             add("incomplete", name, String::new());
         }
@@ -52,8 +54,23 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
             add("sealed", name, String::new());
         }
         let remains = fragments.map(|it| catalog.access.remains_of(it)).min().flatten();
-        if let Some(records) = remains.filter(|_| placement.site_ever_named(name).is_none()) {
+        if let Some(records) =
+            remains.filter(|_| placement.site_ever_named(name).is_none() && placement.writers(owner).contains(&here))
+        {
             add("remains", name, records.to_string());
+        }
+        for table in may_have_rows {
+            let (rows, access) = (Fragment { table: table.id, owner }, &*catalog.access);
+            if !placement.is_left_to_copies(rows, access.sites_away()) {
+                continue;
+            }
+            let holds = |&site: &_| placement.holding(site, rows).is_some() || placement.is_leftover(site, rows);
+            let holders = Vec::from_iter(placement.sites().filter(holds).map(|site| placement.site_name(site)));
+            add("holders", &written_name(&table.name), format!("{name} {}", holders.join(" ")));
+            if let Some(records) = access.remains_of(rows) {
+                let records = if access.has_whole_copy(rows) { u64::MAX } else { records };
+                add("copy", &written_name(&table.name), format!("{name} {records}"));
+            }
         }
     }
     for (owner, name) in Vec::from_iter(placement.owners().map(|it| (it, placement.owner_name(it).to_owned()))) {

@@ -119,6 +119,8 @@ pub struct TableOptions {
     pub version_base: u64,
     /// For a restore: see [`crate::catalog::Table::has_wide_rows`].
     pub has_wide_rows: Option<bool>,
+    /// See [`crate::catalog::Table::awaits_restore`].
+    pub awaits_restore: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

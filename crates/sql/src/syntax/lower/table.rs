@@ -71,6 +71,8 @@ impl Lowering<'_> {
                 ("tidemark", "accepts_ids", "off" | "false") => options.accepts_ids = Some(false),
                 ("tidemark", "has_wide_rows", "on" | "true") => options.has_wide_rows = Some(true),
                 ("tidemark", "has_wide_rows", "off" | "false") => options.has_wide_rows = Some(false),
+                ("tidemark", "awaits_restore", "on" | "true") => options.awaits_restore = Some(true),
+                ("tidemark", "awaits_restore", "off" | "false") => options.awaits_restore = Some(false),
                 ("" | "toast", name, _) if name.starts_with("autovacuum_") || name == "fillfactor" => {}
                 _ => {
                     let error =

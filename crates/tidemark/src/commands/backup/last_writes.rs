@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use tidemark_archive::Inventory;
@@ -72,20 +72,18 @@ pub struct Restored {
     pub stranded: BTreeMap<(LayoutId, OwnerId), u64>,
 }
 
-/// Sends the last version of each row that the gathered copies lack, unless an earlier run has.
-pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow::Result<Restored> {
+/// Sends the last version of each row in any of the files, if the gathered copies lack it and no earlier run has sent it.
+pub fn restore(paths: &[PathBuf], placement: &Placement, cluster: &Cluster) -> anyhow::Result<Restored> {
     let is_lacking = |key: &[u8], position| {
-        let part = Fragment::of(key).placed_as();
-        let cut = placement.cut(placement.committer(position), part);
-        cut.is_some_and(|it| !it.covers(position)) && placement.can_be_continued(part)
+        let cut = placement.cut(placement.committer(position), Fragment::of(key).placed_as());
+        cut.is_some_and(|it| !it.covers(position))
     };
-    // Each row is sent only once, or its earlier version would be taken for a mend.
-    let mut first_and_last = BTreeMap::new();
-    read(path, |key, position, _| {
-        if let Some((_, last)) = first_and_last.get_mut(&key) {
-            *last = position;
-        } else if is_lacking(&key, position) {
-            first_and_last.insert(key, (position, position));
+    // Each row is sent only once, or its earlier version would be taken for a mend. A version that the copy has counts too, since
+    // it may be one member's deletion of what another had written.
+    let mut last = BTreeMap::new();
+    read(paths, |key, position, _| {
+        if placement.can_be_continued(Fragment::of(&key).placed_as()) {
+            last.entry(key).and_modify(|it| *it = position.max(*it)).or_insert(position);
         }
         Ok(())
     })?;
@@ -112,15 +110,15 @@ pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow:
         restored.mended += mended;
         anyhow::Ok(())
     };
-    read(path, |key, position, value| {
-        let Some(&(first, _)) = first_and_last.get(&key).filter(|it| it.1 == position && is_lacking(&key, position))
-        else {
+    read(paths, |key, position, value| {
+        if last.get(&key) != Some(&position) || !is_lacking(&key, position) {
             return Ok(());
-        };
+        }
         let fragment = Fragment::of(&key);
         let (rows, bytes): &mut (Vec<_>, usize) = batches.entry(fragment).or_default();
         let bytea = |digits: &str| format!("'\\x{digits}'");
-        let row = [bytea(&hex::encode(key)), value.map_or("NULL".into(), bytea), bytea(&hex::encode(first.to_bytes()))];
+        let row =
+            [bytea(&hex::encode(key)), value.map_or("NULL".into(), bytea), bytea(&hex::encode(position.to_bytes()))];
         *bytes += row.iter().map(String::len).sum::<usize>();
         rows.push(row);
         if *bytes >= BATCH_BYTES {
@@ -134,14 +132,16 @@ pub fn restore(path: &Path, placement: &Placement, cluster: &Cluster) -> anyhow:
 
 /// Shows each line's key, position and value. The value stays in hexadecimal.
 fn read(
-    path: &Path,
+    paths: &[PathBuf],
     mut found: impl FnMut(Vec<u8>, Position, Option<&str>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    for line in BufReader::new(File::open(path)?).lines() {
-        let line = line?;
-        let words = Vec::from_iter(line.split(' '));
-        let [position, key, value @ ..] = &words[..] else { bail!("{} is malformed", path.display()) };
-        found(hex::decode(key)?, position.parse()?, value.first().copied())?;
+    for path in paths {
+        for line in BufReader::new(File::open(path)?).lines() {
+            let line = line?;
+            let words = Vec::from_iter(line.split(' '));
+            let [position, key, value @ ..] = &words[..] else { bail!("{} is malformed", path.display()) };
+            found(hex::decode(key)?, position.parse()?, value.first().copied())?;
+        }
     }
     Ok(())
 }

@@ -41,7 +41,8 @@ pub struct Manifest {
     /// The values of sequences that had not been drawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub blocks: BTreeSet<Block>,
-    /// The owners whose rows were left out, because a site that writes them was away.
+    /// The owners whose rows were left out, because a site that writes them was away. Those that are `incomplete` too have
+    /// some [from copies](Table::from_copies).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lacking: BTreeSet<String>,
     /// The owners whose rows may lack what a site that was lost or away had written.
@@ -124,12 +125,20 @@ pub struct Table {
     pub identity: Option<String>,
     #[serde(default)]
     pub shape: Option<String>,
+    /// The owners whose rows are from a site that only had a copy of them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub from_copies: BTreeSet<String>,
 }
 
 impl Table {
     /// Without its schema, the name could mean a table of `pg_catalog`.
     pub fn qualified_name(&self) -> String {
         qualified_name(&self.name).unwrap_or_else(|_| self.name.clone())
+    }
+
+    /// Lets others write the table that a restore has made.
+    pub fn opening_statement(&self) -> String {
+        format!("ALTER TABLE IF EXISTS {} SET (tidemark.awaits_restore = off)", self.qualified_name())
     }
 
     pub fn copy_statement(&self) -> String {
@@ -168,6 +177,7 @@ impl Manifest {
                     version_base: 0,
                     identity: None,
                     shape: None,
+                    from_copies: BTreeSet::new(),
                 });
             }
             match (kind.as_str(), tables.last_mut()) {
@@ -336,15 +346,14 @@ impl Manifest {
 
     pub fn summary(&self) -> String {
         let rows: u64 = self.tables.iter().map(|table| table.rows).sum();
-        let lacking = Vec::from_iter(self.lacking.iter().map(String::as_str)).join(", ");
-        let lacking = if lacking.is_empty() { lacking } else { format!(", WITHOUT the rows of {lacking}") };
-        let incomplete = Vec::from_iter(self.incomplete.iter().map(String::as_str)).join(", ");
-        let incomplete = if incomplete.is_empty() {
-            incomplete
-        } else {
-            format!(", with rows of {incomplete} that may be INCOMPLETE")
+        let clause = |before: &str, owners: BTreeSet<String>, after: &str| match owners.is_empty() {
+            true => String::new(),
+            false => format!(", {before} {}{after}", Vec::from_iter(owners).join(", ")),
         };
-        format!("{rows} rows of {} tables{lacking}{incomplete}, as of position {}", self.tables.len(), self.position)
+        let gaps = clause("WITHOUT the rows of", &self.lacking - &self.incomplete, "")
+            + &clause("WITHOUT the rows of", &self.lacking & &self.incomplete, " that no other site had")
+            + &clause("with rows of", self.incomplete.clone(), " that may be INCOMPLETE");
+        format!("{rows} rows of {} tables{gaps}, as of position {}", self.tables.len(), self.position)
     }
 
     fn files(&self) -> impl Iterator<Item = &str> {

@@ -4,6 +4,7 @@
 
 mod a4fe59d;
 pub(super) mod continuous;
+mod copies;
 mod crossings;
 mod doubts;
 pub(super) mod last_writes;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 
+use super::copies::Copies;
 use super::manifest::State;
 use super::reader::too_early;
 use super::requests::RequestIds;
@@ -15,10 +16,12 @@ pub struct Owners {
     pub read_at: BTreeMap<String, Vec<String>>,
     /// One of their writers is away, and no other site can stand in for it.
     pub lacking: BTreeSet<String>,
+    /// What other sites have of those.
+    pub copies: Copies,
     /// Those that are read at another member, or else at an idle site whose heir is away. What the site that is away has written
     /// may be missing.
     pub incomplete: BTreeSet<String>,
-    /// Those among them that lack only the end of one site's stream, and the same end as all else that is saved of that site's writes.
+    /// Those among them, or with a copy of every table, that lack only the end of one site's stream, and the same end as all else that is saved of that site's writes.
     /// With two streams cut, one may have rows that were built on what the other lacks.
     pub untorn: BTreeSet<String>,
 }
@@ -82,7 +85,19 @@ impl Owners {
             let away = writers[owner.as_str()].iter().filter(|&writer| without.iter().any(|it| it == writer));
             matches!(Vec::from_iter(away)[..], [only] if has_one_end(only))
         };
-        owners.untorn = owners.incomplete.iter().filter(is_untorn).cloned().collect();
+        let copies = Copies::of(states, &owners.lacking);
+        let is_copied_whole = |owner: &&String| {
+            let tables = states[0].1.records("identity").count();
+            let elsewhere = states[0].1.records("home").filter(|(_, home)| home != *owner).count();
+            let [writer] = Vec::from_iter(&writers[owner.as_str()])[..] else { return false };
+            let written = || writers.iter().filter(|(_, all)| all.contains(writer)).map(|(&owner, _)| owner);
+            let members =
+                owners.read_at.iter().filter(|(_, read)| written().any(|it| read.iter().any(|one| one == it)));
+            let sites = written().flat_map(|it| copies.sites_for(it)).chain(members.map(|(site, _)| site));
+            copies.sites_for(owner).count() + elsewhere == tables && BTreeSet::from_iter(sites).len() == 1
+        };
+        let untorn = owners.incomplete.iter().filter(is_untorn).chain(owners.lacking.iter().filter(is_copied_whole));
+        (owners.untorn, owners.copies) = (untorn.cloned().collect(), copies);
         Ok(owners)
     }
 
@@ -96,7 +111,7 @@ impl Owners {
         let is_site = |owner: &str| self.all.contains(owner) && !groups.iter().any(|it| it == owner);
         let mut ids = Vec::from_iter(read.iter().filter(|it| is_site(it)).map(|it| RequestIds::new(site, it)));
         // One that has only its own rows knows of no more than every site does.
-        if *read != [site] || number == 0 {
+        if *read != [site] || number == 0 || !self.copies.at(site).is_empty() {
             let traced = state.records("traced").map(|(owner, _)| (owner, reader_of(owner).map(String::as_str)));
             let traced = traced.filter(|&(owner, reader)| is_site(owner) && reader != Some(owner));
             ids.extend(traced.map(|(owner, heir)| RequestIds::traced(heir.unwrap_or(owner), owner, number)));
@@ -117,7 +132,7 @@ impl Owners {
                 ))
             );
         }
-        Ok(())
+        self.copies.require_silence(site, first, last)
     }
 }
 

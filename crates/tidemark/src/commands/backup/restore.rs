@@ -97,7 +97,7 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     let mut advice = if doubts.is_empty() { String::new() } else { format!("\n{DOUBTS_HEADING}\n{doubts}") };
     let mut torn = Vec::from_iter(&manifest.incomplete - &manifest.untorn);
     // Those that were left out whole have no part of anything.
-    torn.retain(|owner| !manifest.lacking.contains(owner));
+    torn.retain(|owner| !manifest.lacking.contains(owner) || manifest.owners.contains(owner));
     if arguments.check {
         advice.extend((!torn.is_empty()).then(|| unaccepted::advice(&torn, "tidemark restore --accept")));
         let shared = doubts::shared_ids(&manifest, backup)?.join("\n");
@@ -212,6 +212,7 @@ impl Restore<'_> {
         self.after_rows(&made, &Vec::from_iter(lacking_rows.iter().map(String::as_str)))?;
         self.request_ids(backup, postponed_logins)?;
         self.destination.require_same_tables()?;
+        self.open_to_writers(&made).context("cannot open the tables to writers")?;
         if self.missing.is_empty() && !self.manifest.is_older() {
             let present = names(&State(self.destination.read(SCHEMA_QUERY)?));
             let dropped = names_in(self.manifest).into_iter().filter(|object| !present.contains(object));

@@ -13,6 +13,7 @@ use super::manifest::{Definition, Manifest, Table, array};
 use crate::output::note;
 
 const UNDEFINED_FUNCTION: &str = "42883";
+const TABLES_OPENED_AT_ONCE: usize = 32;
 
 /// Where the schema is made.
 pub trait Destination {
@@ -95,6 +96,14 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
         Ok(())
     }
 
+    /// The last step, since the first administrator's clients can log in all along.
+    pub fn open_to_writers(&mut self, made: &Made) -> anyhow::Result<()> {
+        for tables in made.tables.chunks(TABLES_OPENED_AT_ONCE) {
+            self.define(&Vec::from_iter(tables.iter().map(|(table, _)| table.opening_statement())).join("; "))??;
+        }
+        Ok(())
+    }
+
     /// Every statement of a restore goes through here.
     pub fn define(&mut self, statements: &str) -> anyhow::Result<Result<(), Failure>> {
         self.destination
@@ -146,8 +155,11 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
             format!("SET LOCAL tidemark.restoring = on; SET LOCAL {TRUST_EXISTING_ROWS} = on; {statement}");
         let parts = ConstraintParts::of(statement);
         let parent = parts.as_ref().and_then(|parts| parts.parent.as_deref());
+        let is_child = |table: &Table| parts.as_ref().is_none_or(|parts| parts.table == table.qualified_name());
+        let is_copied = |owner| manifest.tables.iter().any(|it| it.from_copies.contains(owner));
         let may_lack_parents = parent.is_some_and(|parent| lacking_rows.contains(&parent))
-            || !manifest.incomplete.is_empty()
+            || manifest.incomplete.iter().any(|owner| !is_copied(owner))
+            || manifest.tables.iter().any(|it| is_child(it) && !it.from_copies.is_empty())
             || crossings
                 .iter()
                 .any(|(owner, child)| manifest.lacking.contains(owner) && !manifest.lacking.contains(child));

@@ -43,7 +43,7 @@ pub struct Arguments {
     #[command(flatten)]
     folder: FolderArgument,
 
-    /// Go on without a site that is away. The backup then lacks its rows, and what it has yet to send of its groups', and says so. May be repeated
+    /// Go on without a site that is away. The backup then has only what it has sent to other sites, and says so. May be repeated
     #[arg(long, value_name = "SITE")]
     without: Vec<String>,
 }
@@ -52,6 +52,14 @@ pub struct Arguments {
 struct Site {
     name: String,
     target: Target,
+}
+
+/// What is read at one site.
+struct Share {
+    owners: Vec<String>,
+    /// Other owners' rows, each after its table.
+    copies: Vec<(String, String)>,
+    request_ids: Vec<RequestIds>,
 }
 
 /// What the sites' readers fill.
@@ -142,6 +150,10 @@ async fn copy_all(
         let message = format!("{} and {} do not have the same schema yet", sites[0].name, sites[other].name);
         return Err(too_early(message).into());
     }
+    // A site that is named as away may be running, and its copies then get to the position.
+    if attempt > 1 && !without.is_empty() {
+        tokio::time::sleep(RETRY_PAUSE * attempt as u32).await;
+    }
     let answers = at_each(sites, readers, async |mut reader| {
         let (dump, state) = (reader.rows(SCHEMA_QUERY).await?, State(reader.rows(STATE_QUERY).await?));
         let blocks = reader.rows("SELECT * FROM tidemark.sequence_blocks").await?;
@@ -170,22 +182,25 @@ async fn copy_all(
     let copied = Arc::new(Mutex::new(Copied { manifest, tables_to_measure: Vec::new() }));
     let groups = Vec::from_iter(in_folder.groups.iter().map(|(group, _)| group.clone()));
     let shares = states.iter().map(|(site, state)| {
-        (owners.read_at.get(*site).cloned().unwrap_or_default(), owners.request_ids_at(site, state, &groups))
+        let read = owners.read_at.get(*site).cloned().unwrap_or_default();
+        Share { owners: read, copies: owners.copies.at(site), request_ids: owners.request_ids_at(site, state, &groups) }
     });
     let copy = |(reader, share)| copy_site(reader, share, out.to_owned(), copied.clone(), page_rows_max);
     let readers = at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
-    if !owners.incomplete.is_empty() {
+    if !without.is_empty() {
         let later = at_each(sites, readers, async |mut reader| Ok(State(reader.rows(STATE_QUERY).await?))).await?;
         states.iter().zip(&later).try_for_each(|((site, first), last)| owners.require_silence(site, first, last))?;
     }
     let copied = Arc::into_inner(copied).expect("every copy has ended");
-    Ok((copied.into_inner().expect("nothing panics under this lock"), owners))
+    let mut copied = copied.into_inner().expect("nothing panics under this lock");
+    copied.manifest.untorn = &copied.manifest.untorn & &copied.manifest.incomplete;
+    Ok((copied, owners))
 }
 
 /// The sites' pages are mixed in each table's file, which lets a restore keep all sites busy.
 async fn copy_site(
     mut reader: Reader,
-    (owners, request_ids): (Vec<String>, Vec<RequestIds>),
+    Share { owners, copies, request_ids }: Share,
     out: PathBuf,
     copied: Arc<Mutex<Copied>>,
     page_rows_max: usize,
@@ -199,13 +214,19 @@ async fn copy_site(
     for (number, table) in tables.iter().enumerate() {
         let path = out.join(&table.file);
         let mut file = File::options().append(true).open(&path)?;
-        for owner in owners.iter().filter(|&owner| table.home.as_ref().is_none_or(|home| home == owner)) {
+        let name = table.qualified_name();
+        let all = owners.iter().chain(copies.iter().filter(|(table, _)| *table == name).map(|(_, owner)| owner));
+        for owner in all.filter(|&owner| table.home.as_ref().is_none_or(|home| home == owner)) {
             let mut pages = Pages::new(table, owner, page_rows_max);
             while let Some(page) = pages.next(&mut reader).await? {
                 let Copied { manifest, tables_to_measure } = &mut *lock();
                 file.write_all(&page.data).with_context(|| format!("cannot write {}", path.display()))?;
                 manifest.tables[number].rows += page.rows;
                 manifest.owners.extend((page.rows > 0).then(|| owner.clone()));
+                if page.rows > 0 && manifest.lacking.contains(owner) {
+                    manifest.tables[number].from_copies.insert(owner.clone());
+                    manifest.incomplete.insert(owner.clone());
+                }
                 if page.data.len() > ROW_BYTES_MAX && !tables_to_measure.contains(&number) {
                     tables_to_measure.push(number);
                 }

@@ -1,6 +1,6 @@
 //! Loads from a backup the rows of a lost site that no other site had a copy of. Writers are still kept from them meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -94,21 +94,19 @@ impl Backup {
         site: &str,
         placement: &Placement,
     ) -> anyhow::Result<u64> {
-        let (mut cluster, mut stranded) = (self.resume(folder, survivors, site)?, BTreeMap::new());
-        for (lost, (file, _)) in &self.manifest.last_writes {
-            let restored = last_writes::restore(&self.path.join(file), placement, &cluster);
-            let last_writes::Restored { loaded, mended, stranded: more } =
-                restored.with_context(|| format!("cannot load the last writes of {lost}"))?;
-            stranded.extend(more);
-            if mended > 0 {
-                say!(
-                    "Kept {mended} rows as an administrator has mended them, in place of the last writes of {lost}. \
-                     `tidemark restore URL --table` shows those."
-                );
-            }
-            if loaded > 0 {
-                say!("Loaded {loaded} writes of {lost} that its copies lacked from the backup.");
-            }
+        let mut cluster = self.resume(folder, survivors, site)?;
+        let lost = super::list(self.manifest.last_writes.keys());
+        let files = Vec::from_iter(self.manifest.last_writes.values().map(|(file, _)| self.path.join(file)));
+        let last_writes::Restored { loaded, mended, stranded } = last_writes::restore(&files, placement, &cluster)
+            .with_context(|| format!("cannot load the last writes of {lost}"))?;
+        if mended > 0 {
+            say!(
+                "Kept {mended} rows as an administrator has mended them, in place of the last writes of {lost}. \
+                 `tidemark restore URL --table` shows those."
+            );
+        }
+        if loaded > 0 {
+            say!("Loaded {loaded} writes of {lost} that its copies lacked from the backup.");
         }
         let settle = |record: &[u8]| {
             let Provenance { site, parts, position, doubt: None } = Provenance::of(record)? else { return None };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tidemark_archive::{Bucket, Inventory};
-use tidemark_base::{Format, Fragment, Placement, Position, SiteId, encoding};
+use tidemark_base::{Format, Fragment, Placement, Position, SiteId, Stage, encoding};
 
 use super::extract::{Wanted, extract};
 use super::point::shown;
@@ -75,6 +75,7 @@ pub async fn extract_sites(
             ahead.retain(|&it| has_copy(&aim, site, it));
             let stays_closed = |&it: &Fragment| match unremoved.contains(name) {
                 true => may_close,
+                false if aim.can_be_continued(it.placed_as()) => may_close,
                 false => aim.loss_of_rows(it).is_some_and(|loss| loss.outrun.contains(&aim.key_of(it))),
             };
             // Or else a later request id would say of a transaction that it is there, although a copy that is open lacks it.
@@ -93,6 +94,9 @@ pub async fn extract_sites(
             last_writes.insert(name, LastWrites { placement: &aim, site, between: (least, position) });
             lost.insert(name.clone(), position);
         }
+        // What a copy has of one member's may have replaced what it lacks of another's.
+        let least = last_writes.values().map(|it| it.between.0).min().unwrap_or(Position::MAX);
+        last_writes.values_mut().for_each(|it| it.between.0 = least);
         let choice = inventory.salvage(&lost, &survivors).context(
             "the backup cannot be read far enough. If another site is behind with its saving, let it catch up, and run this again",
         )?;
@@ -131,9 +135,12 @@ pub async fn note_copies(folder: &Folder, sites: &[String], aim: &Placement) -> 
         ask_each(survivors, |member| async move { Some((member.admin.status().await.ok()?, member.site)) }).await;
     let format = statuses.iter().flatten().map(|(it, _)| it.core.format).max().unwrap_or_default();
     let mut all = Vec::<Vec<Stalled>>::new();
-    // The copies of a site that is only starting may end anywhere.
+    // The copies of a site that is only starting may end anywhere, and so may one that a change is dropping.
     let is_silent = |name: &String| !sites.contains(name) && statuses.iter().flatten().all(|(_, site)| site != name);
-    if roster.cluster.sites.iter().any(|site| is_silent(&site.name)) {
+    let mut changes = statuses.iter().flatten().filter_map(|(it, _)| it.core.placement.change.as_ref());
+    if roster.cluster.sites.iter().any(|site| is_silent(&site.name))
+        || changes.any(|it| (Stage::Fence..Stage::Settled).contains(&it.stage))
+    {
         all.push(sites.iter().map(|site| (vec![site.clone()], Position::MIN)).collect());
     }
     for (status, _) in statuses.into_iter().flatten() {

@@ -107,6 +107,7 @@ fn new_cluster(Point { history, generation, age, choice, ends }: &Point) -> anyh
     let restored = Restored {
         history: history.clone(),
         position: choice.position.to_string(),
+        is_time: !choice.belated.is_empty(),
         generation: *generation,
         age: *age,
         without: choice.incomplete.iter().cloned().collect(),
@@ -181,6 +182,9 @@ fn restore_node(bucket: &Bucket, node: &str, file: &Path, data: &Path) -> anyhow
         restored.with_context(|| format!("{file} was not deployed from `tidemark restore --write-cluster`"))?;
     let mut inventory = Inventory::take(bucket, &restored.history)?;
     let mut choice = inventory.choose_sound(restored.position.parse()?, &restored.without)?;
+    if restored.is_time {
+        choice = inventory.choose_as_time(choice, &restored.without)?;
+    }
     inventory.extend(&mut choice, &restored.ends);
     let closed = seeding::fill(bucket, &choice, &cluster, &[(data.into(), node.into())])?;
     say!("{node} has its rows as of {}, and can be started.", shown(choice.position));

@@ -3,7 +3,9 @@
 use anyhow::{Context, anyhow, bail};
 use jiff::Timestamp;
 use tidemark_archive::{Bucket, Choice, Inventory};
-use tidemark_base::{Position, Tick};
+use tidemark_base::{Format, Position, Tick};
+
+use crate::output::note;
 
 /// Positions that are further ahead of the wall clocks do not tell the time.
 const LEAD_SECONDS_MAX: u64 = 2;
@@ -48,14 +50,11 @@ impl Point {
                 "this cluster's positions were {lead} s ahead of a site's clock, so they do not tell the time; give --until a position"
             );
         }
-        if is_time && let Some(belated) = inventory.first_belated(&choice)? {
-            let earlier = belated.previous();
-            crate::output::note!(
-                "note: a site's clock trailed, so the restore ends earlier, before what that committed after the time."
-            );
-            choice = inventory
-                .choose_sound(earlier, without)
-                .with_context(|| format!("cannot restore to {}", shown(earlier)))?;
+        if is_time {
+            let refusal =
+                || format!("cannot restore to that time; give --until a position, such as {}", shown(position));
+            choice = inventory.choose_as_time(choice, without).with_context(refusal)?;
+            tell_of_trailing_clocks(&choice, position);
         }
         if until.is_none() {
             warn_of_laggards(&inventory, position);
@@ -81,14 +80,29 @@ fn parse(text: &str) -> anyhow::Result<Position> {
     position.context("--until takes a time with its offset, such as '2030-01-31 14:05:00Z', or a position")
 }
 
+fn tell_of_trailing_clocks(choice: &Choice, asked: Position) {
+    if choice.position < asked {
+        note!("note: a site's clock trailed, so the restore ends earlier, before what that committed after the time.");
+    } else if !choice.belated.is_empty() {
+        note!(
+            "note: {} commits below that time's position came after the time, and are left out.",
+            choice.belated.len()
+        );
+    }
+    if choice.format < Format::ELEVEN {
+        note!(
+            "warning: commits in {} have no dates, so the restore may have some from just after the time.",
+            choice.format
+        );
+    }
+}
+
 /// One site that stopped saving long ago takes all the others back with it.
 fn warn_of_laggards(inventory: &Inventory, position: Position) {
     let newest = inventory.stretches().map(|(.., end)| end).fold(position, Position::max);
     let behind = newest.tick.since(position.tick).as_secs();
     if let Some((site, ..)) = inventory.stretches().find(|&(.., end)| end == position && behind >= 10) {
-        crate::output::note!(
-            "warning: other sites have saved {behind} s more than {site}; --without {site} keeps that."
-        );
+        note!("warning: other sites have saved {behind} s more than {site}; --without {site} keeps that.");
     }
 }
 

@@ -37,6 +37,7 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
         let loaded =
             cluster.load(&table, &parts, table.copy_statement(), File::open(scratch.join(&table.file))?, false);
         let loaded = loaded.with_context(|| format!("{new} has only some of the rows; drop it, and run this again"))?;
+        cluster.define(&table.opening_statement())?.with_context(|| format!("cannot open {new} to writers"))?;
         match loaded.rejections() {
             Some(rejections) => bail!("{new} has all the other rows, but not these: {rejections}"),
             None => Ok(table.rows),
