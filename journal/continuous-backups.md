@@ -105,4 +105,4 @@ So no run in a folder has passed yet. `restore_until_gives_ids_again.py` also hu
 - **`backup FOLDER` still writes SQL**, so its writer and its rehearsal stay. A physical restore keeps the ids and the placement of its moment, and makes
   a new cluster. To restore into a running one under another file, it would have to map owners, layouts and sequence blocks by name.
 - Each segment records the format in force. A restore refuses a later one, and begins the new cluster in the one recorded. Neither has been run with a second format.
-- Each pruning lists every site's objects: 600,000 a site with the defaults. That was not tried at full size.
+- Each pruning lists every site's objects: 600,000 a site with the defaults. It [keeps few of the names](bugs/pruning_holds_every_name_in_memory.md), and was tried with 200,000.

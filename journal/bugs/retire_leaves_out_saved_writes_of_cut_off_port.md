@@ -23,7 +23,7 @@ the reading begins at one from before the cut.
 **Cost:** such a retirement needs `--accept`, also where the store was only a moment ahead of the holders. It needs format 11.
 
 **Later cases:** [two lost members](two_lost_members_lose_saved_writes.md) and [a dropped copy](dropped_copy_keeps_out_saved_writes.md). Since a later version in the copy is now left alone,
-a cut need only be a lower bound. So a copy that was being reseeded or filled is continued too. One risk comes with that, by reading: a fill brings no deletions, so if the backup had
+a cut need only be a lower bound. So a copy that was being reseeded (`half_reseeded_copy_keeps_out_saved_writes.py`) or filled (not tried) is continued too. One risk comes with that, by reading: a fill brings no deletions, so if the backup had
 stalled before a handover began, a row that was deleted in between can come back among the incomplete rows.
 
 **Left:** these are kept as they are, and called incomplete.

@@ -194,11 +194,17 @@ impl Bucket {
 
     /// The names under `folder`, at any depth, that sort after `after`. They are sorted.
     pub(crate) fn list(&self, folder: &str, after: &str) -> anyhow::Result<Vec<String>> {
-        let (prefix, after) = (Path::parse(folder)?, Path::parse(after.max(folder))?);
-        let names = self.gather(|| self.store.list_with_offset(Some(&prefix), &after), |it| it.location.to_string());
-        let mut names = names.with_context(|| format!("cannot list {}/{folder}", self.url))?;
+        let mut names = Vec::new();
+        self.each_name(folder, after, |name| names.push(name))?;
         names.sort();
         Ok(names)
+    }
+
+    /// The same, in no order.
+    pub(crate) fn each_name(&self, folder: &str, after: &str, mut found: impl FnMut(String)) -> anyhow::Result<()> {
+        let (prefix, after) = (Path::parse(folder)?, Path::parse(after.max(folder))?);
+        let listed = self.gather(|| self.store.list_with_offset(Some(&prefix), &after), |it| found(it.location.into()));
+        listed.map(drop).with_context(|| format!("cannot list {}/{folder}", self.url))
     }
 
     pub(crate) fn has(&self, name: &str) -> anyhow::Result<bool> {
@@ -225,11 +231,11 @@ impl Bucket {
     fn gather<T, U>(
         &self,
         request: impl FnOnce() -> BoxStream<'static, object_store::Result<T>>,
-        keep: impl Fn(T) -> U,
+        mut keep: impl FnMut(T) -> U,
     ) -> object_store::Result<Vec<U>> {
         // Outside the runtime, a folder would be read on this thread.
         let mut answers = self.runtime.block_on(async { request() });
-        std::iter::from_fn(|| self.call(answers.try_next()).transpose()).map(|it| it.map(&keep)).collect()
+        std::iter::from_fn(|| self.call(answers.try_next()).transpose()).map(|it| it.map(&mut keep)).collect()
     }
 
     pub(crate) fn delete(&self, names: Vec<String>) -> anyhow::Result<()> {

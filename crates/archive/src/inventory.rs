@@ -26,11 +26,13 @@ pub struct Inventory<'a> {
     bases: RefCell<BTreeMap<String, Base>>,
 }
 
-/// Of one chain, each in order.
+/// Of one chain. The bases and the segments are in order.
 #[derive(Default)]
 struct Contents {
     bases: Vec<(Position, String)>,
     segments: Vec<SegmentName>,
+    /// While it is being listed: the first segment that goes past the limit.
+    beyond: Option<SegmentName>,
     /// The names of the bases' parts, each after its base's position.
     parts: Vec<(Position, String)>,
     files: Vec<String>,
@@ -77,10 +79,15 @@ pub(crate) struct Thread {
 
 impl<'a> Inventory<'a> {
     pub fn take(bucket: &'a Bucket, history: &str) -> anyhow::Result<Self> {
-        let mut first = Self::list(bucket, history)?;
+        Self::take_through(bucket, history, Position::MAX)
+    }
+
+    /// Leaves out the segments that only a position after `limit` needs. A week has 600,000 for each site.
+    pub(crate) fn take_through(bucket: &'a Bucket, history: &str, limit: Position) -> anyhow::Result<Self> {
+        let mut first = Self::list(bucket, history, limit)?;
         // A folder is listed in no order, so of two segments saved meanwhile only the later may show. A second list has the earlier.
         if bucket.is_folder() {
-            let mut second = BTreeMap::from_iter(Self::list(bucket, history)?.sites.into_values().flatten());
+            let mut second = BTreeMap::from_iter(Self::list(bucket, history, limit)?.sites.into_values().flatten());
             for (chain, contents) in first.sites.values_mut().flatten() {
                 let (last, again) = (contents.segments.last().copied(), second.remove(chain).unwrap_or_default());
                 contents.bases.retain(|it| again.bases.contains(it));
@@ -90,25 +97,39 @@ impl<'a> Inventory<'a> {
         Ok(first)
     }
 
-    fn list(bucket: &'a Bucket, history: &str) -> anyhow::Result<Self> {
-        Ok(Self::of_names(bucket, history, bucket.list(&history_folder(history), "")?))
+    fn list(bucket: &'a Bucket, history: &str, limit: Position) -> anyhow::Result<Self> {
+        let mut inventory = Self::of_names(bucket, history, Vec::new());
+        bucket.each_name(&history_folder(history), "", |name| inventory.add(name, limit))?;
+        Ok(inventory.sorted())
     }
 
     fn of_names(bucket: &'a Bucket, history: &str, names: Vec<String>) -> Self {
-        let mut sites = BTreeMap::<String, BTreeMap<Chain, Contents>>::new();
-        for name in names {
-            let [folder, site, chain, kind, label, ..] = Vec::from_iter(name.split('/'))[..] else { continue };
-            let chains = sites.entry(site.into()).or_default();
-            let contents = chains.entry(Chain(format!("{folder}/{site}/{chain}"))).or_default();
-            match (kind, Base::position_in(label)) {
-                ("log", _) => contents.segments.extend(SegmentName::parse(label)),
-                ("base", Some(position)) => contents.bases.push((position, label.into())),
-                ("rows", Some(position)) => contents.parts.push((position, name)),
-                ("file", _) => contents.files.push(name),
-                _ => {}
-            }
+        let mut inventory = Self { bucket, history: history.into(), sites: BTreeMap::new(), bases: RefCell::default() };
+        names.into_iter().for_each(|name| inventory.add(name, Position::MAX));
+        inventory.sorted()
+    }
+
+    fn add(&mut self, name: String, limit: Position) {
+        let [folder, site, chain, kind, label, ..] = Vec::from_iter(name.split('/'))[..] else { return };
+        let chains = self.sites.entry(site.into()).or_default();
+        let contents = chains.entry(Chain(format!("{folder}/{site}/{chain}"))).or_default();
+        match (kind, Base::position_in(label), SegmentName::parse(label)) {
+            ("log", _, Some(it)) if it.complete <= limit => contents.segments.push(it),
+            ("log", _, Some(it)) => contents.beyond = Some(contents.beyond.map_or(it, |other| it.min(other))),
+            ("base", Some(position), _) => contents.bases.push((position, label.into())),
+            ("rows", Some(position), _) => contents.parts.push((position, name)),
+            ("file", ..) => contents.files.push(name),
+            _ => {}
         }
-        Self { bucket, history: history.into(), sites, bases: RefCell::default() }
+    }
+
+    fn sorted(mut self) -> Self {
+        for contents in self.sites.values_mut().flat_map(BTreeMap::values_mut) {
+            contents.segments.extend(contents.beyond.take());
+            contents.segments.sort_unstable();
+            contents.bases.sort();
+        }
+        self
     }
 
     /// What the base covers from which a restore would get the site's writes through `head`. `None` if it could not, or only by

@@ -428,7 +428,7 @@ impl Job {
         tracing::info!(position = %base.coverage.position, parts = base.parts, "saved a base of the backup");
         drop(scan);
         let oldest = Position::end_of(base.coverage.position.tick - self.settings.keep);
-        let pruned = Inventory::take(&self.bucket, self.source.history()).and_then(|it| {
+        let pruned = Inventory::take_through(&self.bucket, self.source.history(), oldest).and_then(|it| {
             // A clock that jumps ages every base at once, but adds only one. So their count must agree.
             let count = self.settings.keep.div_duration_f64(self.settings.base_every).ceil() as usize;
             let counted = it.base_before(&self.site, count.saturating_add(1));

@@ -60,17 +60,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
             add("remains", name, records.to_string());
         }
         for table in may_have_rows {
-            let (rows, access) = (Fragment { table: table.id, owner }, &*catalog.access);
-            if !placement.is_left_to_copies(rows, access.sites_away()) {
-                continue;
-            }
-            let holds = |&site: &_| placement.holding(site, rows).is_some() || placement.is_leftover(site, rows);
-            let holders = Vec::from_iter(placement.sites().filter(holds).map(|site| placement.site_name(site)));
-            add("holders", &written_name(&table.name), format!("{name} {}", holders.join(" ")));
-            if let Some(records) = access.remains_of(rows) {
-                let records = if access.has_whole_copy(rows) { u64::MAX } else { records };
-                add("copy", &written_name(&table.name), format!("{name} {records}"));
-            }
+            add_copies(&table.name, Fragment { table: table.id, owner }, &*catalog.access, &mut add);
         }
     }
     for (owner, name) in Vec::from_iter(placement.owners().map(|it| (it, placement.owner_name(it).to_owned()))) {
@@ -110,6 +100,20 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         add("counter", &written_name(&sequence.name), counter(&sequence, access)?);
     }
     Ok(records)
+}
+
+fn add_copies(table: &str, rows: Fragment, access: &dyn Access, mut add: impl FnMut(&str, &str, String)) {
+    let placement = access.placement();
+    if !placement.is_left_to_copies(rows, access.sites_away()) {
+        return;
+    }
+    let (table, owner) = (written_name(table), placement.owner_name(rows.owner));
+    let holds = |&site: &_| placement.holding(site, rows).is_some() || placement.is_leftover(site, rows);
+    let holders = Vec::from_iter(placement.sites().filter(holds).map(|site| placement.site_name(site)));
+    add("holders", &table, format!("{owner} {}", holders.join(" ")));
+    if let Some(records) = access.remains_of(rows) {
+        add("copy", &table, format!("{owner} {}", if access.has_whole_copy(rows) { u64::MAX } else { records }));
+    }
 }
 
 fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<String> {

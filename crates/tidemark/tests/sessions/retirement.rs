@@ -159,6 +159,7 @@ fn start_with_single_nodes() -> Cluster {
 fn the_last_survivor_can_be_backed_up_if_a_second_site_is_lost_while_rows_are_sealed() {
     let cluster = start_with_single_nodes();
     ["A", "B", "C"].into_iter().for_each(|site| cluster.save_note(site, 1));
+    eventually(|| notes_at(&cluster, "A", "C"), |ids| ids.len() == 1);
     cluster.run("fault kill B");
     // So that the retirement gets no further than the removal before C is lost.
     cluster.run("fault slow C 1000");
@@ -170,7 +171,7 @@ fn the_last_survivor_can_be_backed_up_if_a_second_site_is_lost_while_rows_are_se
     assert!(
         cluster
             .run("backup saved --without B --without C")
-            .contains("Saved 1 rows of 1 tables, WITHOUT the rows of B, C")
+            .contains("Saved 2 rows of 1 tables, WITHOUT the rows of B, C, but with other sites' copies of C")
     );
 }
 

@@ -350,8 +350,12 @@ impl Manifest {
             true => String::new(),
             false => format!(", {before} {}{after}", Vec::from_iter(owners).join(", ")),
         };
-        let gaps = clause("WITHOUT the rows of", &self.lacking - &self.incomplete, "")
-            + &clause("WITHOUT the rows of", &self.lacking & &self.incomplete, " that no other site had")
+        let gaps = clause("WITHOUT the rows of", self.lacking.clone(), "")
+            + &clause(
+                "but with other sites' copies of",
+                self.tables.iter().flat_map(|it| it.from_copies.clone()).collect(),
+                "",
+            )
             + &clause("with rows of", self.incomplete.clone(), " that may be INCOMPLETE");
         format!("{rows} rows of {} tables{gaps}, as of position {}", self.tables.len(), self.position)
     }
