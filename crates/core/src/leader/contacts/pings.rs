@@ -87,6 +87,10 @@ impl Contacts {
         let assured_for = self.context.tuning.timeouts.assurance();
         let usual_gap = self.context.tuning.timeouts.heartbeat * 5 / 2;
         let contact = self.sites.entry(from.site).or_default();
+        let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now);
+        if reply.is_some_and(|reply| contact.has_gone_back(ping, reply, silence)) {
+            (contact.heard, contact.gap, contact.relayed, contact.taken) = Default::default();
+        }
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
             // Its site may be back on old disks, and can learn that only from a ping.
@@ -110,7 +114,7 @@ impl Contacts {
             contact.wanted_until = now + 2 * silence;
         }
         self.hear_wishes(now, from.site, ping.wishes.as_deref().unwrap_or_default());
-        let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
+        let reply = reply?;
         let (echo, held) = reply.echo;
         self.note_proof(now, from.site, reply.echo, reply.doubt);
         let contact = self.contact(from.site);
@@ -226,6 +230,15 @@ impl Contact {
         let needs_proof = (self.is_eager || is_busy) && !self.is_silent(now, silence);
         let round_trip = self.round_trip.filter(|_| needs_proof).unwrap_or_default();
         (silence.saturating_sub(round_trip + heartbeat) / 2).clamp(heartbeat / 4, most)
+    }
+
+    /// Whether `ping` seems older than the last, although its sender had a majority long after that one came. It is then neither
+    /// late nor a replaced leader's: its site is back on old disks, which have old terms.
+    fn has_gone_back(&self, ping: &Ping, reply: &Reply, silence: Duration) -> bool {
+        self.heard.as_ref().is_some_and(|heard| {
+            (ping.term, ping.sent) < (heard.term, heard.sent)
+                && reply.echo.0.since(heard.at).saturating_sub(reply.doubt) >= silence
+        })
     }
 
     fn is_busy(&self, now: Moment) -> bool {
