@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, SiteId};
+use tidemark_base::{Format, Moment, NodeId, SiteId};
 use tidemark_wire::detour::{Cargo, Detoured};
 use tidemark_wire::message::Body;
 
@@ -30,6 +30,8 @@ const PROBATION: Duration = Duration::from_secs(5);
 pub(crate) struct Detours {
     context: Arc<Context>,
     node: NodeId,
+    /// The last that this program knows.
+    newest_format: Format,
     seals: Seals,
     /// The rest is used only while this node leads.
     search: Search,
@@ -58,9 +60,9 @@ struct Offer {
 }
 
 impl Detours {
-    pub fn new(context: Arc<Context>, node: NodeId) -> Self {
+    pub fn new(context: Arc<Context>, node: NodeId, newest_format: Format) -> Self {
         let (seals, search, links, review_at) = Default::default();
-        Self { context, node, seals, search, links, review_at }
+        Self { context, node, newest_format, seals, search, links, review_at }
     }
 
     pub fn replan(&mut self, context: Arc<Context>) {
@@ -95,7 +97,9 @@ impl Detours {
         let timeouts = &self.context.tuning.timeouts;
         let until = now + if matches!(cargo, Cargo::Sealed(_)) { timeouts.heartbeat / 2 } else { timeouts.silence };
         let body = match cargo {
-            Cargo::Sealed(sealed) => Some(self.seals.open(&self.context, sender, sealed).filter(may_take_detour)?),
+            Cargo::Sealed(sealed) => {
+                Some(self.seals.open(&self.context, sender, sealed, self.newest_format).filter(may_take_detour)?)
+            }
             Cargo::Probe(theirs) | Cargo::Echo(theirs) => {
                 self.seals.meet(&self.context, sender, &theirs).then_some(())?;
                 if is_echo {
@@ -131,11 +135,11 @@ impl Detours {
     }
 
     /// Adds a copy by the detour, for each of the `outputs` from `start` on whose receiver has one.
-    pub fn copy(&self, outputs: &mut Vec<Output>, start: usize) {
+    pub fn copy(&self, outputs: &mut Vec<Output>, start: usize, format: Format) {
         for index in start..outputs.len() {
             if let Output::Send { to, message: Message(body) } = &outputs[index]
                 && let Some(way) = self.detour_to(*to).filter(|_| may_take_detour(body))
-                && let Some(sealed) = self.seals.close(&self.context, self.node, *to, body)
+                && let Some(sealed) = self.seals.close(&self.context, self.node, *to, body, format)
             {
                 outputs.push(send(way.clone(), Cargo::Sealed(sealed)));
             }

@@ -102,7 +102,7 @@ impl Node {
             storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
             survey: LinkSurvey::new(context.clone(), setup.node),
-            detours: Detours::new(context.clone(), setup.node),
+            detours: Detours::new(context.clone(), setup.node, setup.formats.newest),
             comparison: Comparison::new(setup.seed),
             context,
             time,
@@ -229,7 +229,7 @@ impl Node {
         self.check_store(published.map(drop))?;
         self.check_log()?;
         outputs.append(&mut self.outbox);
-        self.detours.copy(outputs, first_output);
+        self.detours.copy(outputs, first_output, self.format());
         self.name_format_on_detours(&mut outputs[first_output..]);
         Ok(())
     }
