@@ -46,7 +46,7 @@ pub use plan::{FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position, Sequence};
 pub use provenance::{Doubt, Provenance};
-pub use retirement::{Retirement, RetirementRequest, RetirementStep, Warrant, Warrants};
+pub use retirement::{Appointment, Retirement, RetirementRequest, RetirementStep, Warrant, Warrants};
 pub use scope::Scope;
 pub use scratch::Scratch;
 pub use summary::{Detail, Summary};

@@ -2,7 +2,7 @@
 //!
 //! The next change follows from the plan in force and from what the survivors have, so any admin site can work it out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
@@ -61,6 +61,22 @@ pub struct Warrant(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 64]);
 
 /// By the site's name.
 pub type Warrants = BTreeMap<String, Warrant>;
+
+/// The operator's word that `heir` is an admin site in every plan whose admin sites are all `lost`.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Appointment {
+    #[n(0)]
+    pub lost: BTreeSet<String>,
+    #[n(1)]
+    pub heir: String,
+}
+
+impl Appointment {
+    /// An empty list stands for all sites, and so never lacks one.
+    pub fn applies_to(&self, admin_sites: &BTreeSet<String>) -> bool {
+        !admin_sites.is_empty() && admin_sites.is_subset(&self.lost) && !self.lost.contains(&self.heir)
+    }
+}
 
 impl Retirement {
     pub fn of(site: &str, heir: &str, last: Plan) -> Self {

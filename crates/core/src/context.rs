@@ -1,13 +1,13 @@
 //! What all the parts of a node go by. It is replaced as a whole, and only when the site adopts a step of a change of
-//! placement, or a leader brings another [`Conduct`].
+//! placement, a leader brings another [`Conduct`], or an operator makes an [`Appointment`].
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidemark_base::{
-    Executor, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId,
-    Stage, Workload,
+    Appointment, Executor, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec, Plan,
+    Rank, SiteId, Stage, Workload,
 };
 use tidemark_wire::change::{Change, Step};
 use tidemark_wire::conduct::Conduct;
@@ -27,6 +27,8 @@ pub(crate) struct Context {
     /// From the cluster file that this node was started with.
     configured: Arc<Plan>,
     conduct_in_file: Arc<Conduct>,
+    /// Those that the site has logged, in order. Both plans have their heirs.
+    appointments: Arc<[Appointment]>,
     /// Shared by all the contexts of a node.
     stage_plans: Arc<Mutex<Option<StagePlans>>>,
     pub site: SiteId,
@@ -64,6 +66,7 @@ impl Context {
             conduct_in_file: Arc::new(Conduct::of(&plan)),
             plan,
             change: None,
+            appointments: Arc::default(),
             stage_plans: Arc::default(),
             site,
             tuning,
@@ -111,6 +114,22 @@ impl Context {
         };
         let longest_link = base_plan.longest_usual_link();
         Arc::new(Self { plan, base_plan, longest_link, change: Some((change, step)), ..self.clone() })
+            .with_appointments(&self.appointments)
+    }
+
+    pub fn with_appointments(self: Arc<Self>, appointments: &[Appointment]) -> Arc<Self> {
+        if appointments.is_empty() {
+            return self;
+        }
+        let mut next = Self { appointments: appointments.into(), ..Arc::unwrap_or_clone(self) };
+        for appointment in appointments {
+            for plan in [&mut next.plan, &mut next.base_plan] {
+                if appointment.applies_to(&plan.settings.admin_sites) {
+                    Arc::make_mut(plan).settings.admin_sites.insert(appointment.heir.clone());
+                }
+            }
+        }
+        Arc::new(next)
     }
 
     /// See [`crate::ClockTuning::many_sites`].

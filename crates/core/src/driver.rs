@@ -90,6 +90,8 @@ pub enum Input {
     ChangePlan(Arc<Plan>),
     /// The same for the next change of a retirement, which the leader works out.
     Retire(Arc<tidemark_base::RetirementRequest>),
+    /// The driver has checked that it is the operator's. Only a leader acts on it, and only from format 11 on.
+    Appoint(tidemark_base::Appointment),
     /// An operator wants writes to go on without this eager peer. Only a leader acts on it, and only while the peer is silent.
     Suspend(tidemark_base::SiteId),
     /// An operator wants this format in force. Only the leader of an admin site acts on it, and only if its program knows it.

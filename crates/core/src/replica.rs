@@ -92,10 +92,10 @@ impl Replica {
         let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(_, None)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
-        let has_conduct = events.iter().any(|event| matches!(event, Event::Conduct(_)));
+        let has_settings = events.iter().any(|event| matches!(event, Event::Conduct(_) | Event::Appoint(_)));
         let record = self.state.apply(self.context.placement(), id, events, batch);
-        if has_conduct {
-            self.context = self.state.placing.with_conduct(self.context.clone());
+        if has_settings {
+            self.context = self.state.placing.with_logged_settings(self.context.clone());
         }
         if !cleared.is_empty() {
             self.view.readers.note_purged(cleared, |_| true);
@@ -112,7 +112,7 @@ impl Replica {
         self.state.frontier.keeping.adopt(&next);
         let keeps_conduct = self.state.frontier.changes.course.format >= tidemark_base::Format::ELEVEN;
         self.state.placing.conduct = keeps_conduct.then(|| Box::new(Conduct::of(&next.plan)));
-        let next = self.state.placing.with_conduct(next);
+        let next = self.state.placing.with_logged_settings(next);
         let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
         let is_replaced = |it| next.placement().is_left_by_lost_site(it) && next.holding(it).is_some();
         self.view.readers.note_purged(purged, is_replaced);

@@ -144,28 +144,53 @@ fn a_change_of_the_admin_sites_has_a_way_out_at_each_step_if_its_coordinator_is_
 }
 
 #[test]
+fn the_only_admin_site_can_be_retired_at_rest_or_at_any_step() {
+    lose_only_admin_site_and_retire_after(|_| {});
+}
+
+#[test]
+fn no_heir_becomes_an_admin_site_without_the_operators_word_that_the_only_one_is_lost() {
+    let cluster = start(&file("B", "A"));
+    cluster.check_fails(RETIRE, "it is the only one of the admin_sites");
+    cluster.run("fault kill B");
+    cluster.run("retire B --heir A");
+    cluster.check_fails("retire B --heir A --yes", "add --lost");
+    let secrets = std::fs::read_to_string(cluster.path("data/secrets.toml")).unwrap();
+    cluster.write("data/secrets.toml", &secrets.replace("placement_token = \"", "placement_token = \"x"));
+    cluster.check_fails(RETIRE, "fits the caller's placement_token");
+    for site in ["A", "C"] {
+        assert_eq!(placement(&cluster, site)["admin_sites"], serde_json::json!(["B"]));
+    }
+}
+
+#[test]
 fn the_only_admin_site_can_be_retired_at_rest_or_at_any_step_once_the_survivors_files_name_another() {
-    let name_another_and_retire = |cluster: &Cluster| {
-        cluster.check_fails(RETIRE, "add a survivor to the admin_sites");
+    lose_only_admin_site_and_retire_after(|cluster| {
         for name in ["data/resolved-cluster.toml", "cluster.toml"] {
             let text = std::fs::read_to_string(cluster.path(name)).unwrap();
             cluster.write(name, &text.replace("admin_sites = [\"B\"]", "admin_sites = [\"A\", \"B\"]"));
         }
         cluster.run("fault kill A,C");
         cluster.run("fault start A,C");
+    });
+}
+
+fn lose_only_admin_site_and_retire_after(prepare: impl Fn(&Cluster) + Sync) {
+    let retire = |cluster: &Cluster| {
+        prepare(cluster);
         retire_or_undo(cluster);
         cluster.await_rows("A", "ALTER TABLE notes ADD COLUMN IF NOT EXISTS more text", "");
     };
     let cluster = start(&file("B", "A"));
     cluster.run("fault kill B");
-    name_another_and_retire(&cluster);
+    retire(&cluster);
     let cluster = start(&file("B", "A"));
     lose_coordinator_that_is_cut_off(&cluster, &file("B", "AC"));
-    name_another_and_retire(&cluster);
+    retire(&cluster);
     at_each_step(|step| {
         let cluster = start(&file("B", "A"));
         lose_coordinator_at(&cluster, &file("B", "AC"), step);
-        name_another_and_retire(&cluster);
+        retire(&cluster);
     });
 }
 

@@ -157,6 +157,9 @@ pub enum Event {
     /// What the leader goes by. It logs this once, as soon as format 11 is in force.
     #[n(61)]
     Conduct(#[n(0)] Box<Conduct>),
+    /// An operator has named an admin site in place of those that are lost. From format 11.
+    #[n(66)]
+    Appoint(#[n(0)] Box<tidemark_base::Appointment>),
     /// The placement with which the site begins. It comes just before [`Self::Found`], so that the log means the same
     /// whichever cluster file a node replays it with.
     #[n(40)]

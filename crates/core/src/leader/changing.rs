@@ -14,7 +14,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Format, Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
+use tidemark_base::{Appointment, Format, Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
@@ -32,6 +32,12 @@ impl Leader {
         match self.recognition.advice().filter(|_| self.recognition.is_waiting()) {
             Some(advice) => self.driver.refused = Some((wish.number(), advice)),
             None => self.driver.ask(now, wish),
+        }
+    }
+
+    pub fn appoint(&mut self, appointment: &Appointment) {
+        if self.format() >= Format::ELEVEN && appointment.applies_to(&self.context.base_plan.settings.admin_sites) {
+            self.pending.record(Event::Appoint(Box::new(appointment.clone())));
         }
     }
 

@@ -142,6 +142,7 @@ impl Node {
             }
             Input::Upgrade(format) if format <= self.format() || format > self.formats.newest => {}
             Input::Upgrade(format) => self.leader.iter_mut().for_each(|it| it.begin_upgrade(now, format)),
+            Input::Appoint(appointment) => self.leader.iter_mut().for_each(|it| it.appoint(&appointment)),
             Input::Retire(request) => {
                 self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Retirement(request.clone())))
             }
@@ -417,10 +418,16 @@ impl Node {
                 }
                 self.observe(now, id, event);
             }
+            let has_appointment = events.iter().any(|event| matches!(event, Event::Appoint(_)));
             let record = self.replica.apply(id, events, &mut batch);
             self.check_format()?;
             if let Some(leader) = &mut self.leader {
                 leader.note_applied(&self.replica.state, record);
+                // Its parts go by the settings with which it took office.
+                if has_appointment {
+                    self.consensus.step_down(now);
+                    self.resign_if_deposed(now);
+                }
             }
             // A batch removes rows only after it has written all of its own.
             if self.follow_context(now) || !batch.dropped.is_empty() {

@@ -158,6 +158,7 @@ impl SiteState {
                 Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
                 Event::KeyStream { key, is_from_start } => self.outbox.take_key(key, is_from_start),
                 Event::Conduct(conduct) => self.placing.conduct = Some(conduct),
+                Event::Appoint(appointment) => self.placing.appointments.get_or_insert_default().push(*appointment),
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
                 Event::Found(_, None) => is_founded_now = true,
                 #[cfg(feature = "next-format")]

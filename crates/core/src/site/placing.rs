@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Placement, PlacementSpec, PlanSpec, SiteId, Stage};
+use tidemark_base::{Appointment, Fragment, LayoutId, Placement, PlacementSpec, PlanSpec, SiteId, Stage};
 use tidemark_wire::change::{Adoption, Change, ChangeId, Step};
 use tidemark_wire::conduct::Conduct;
 use tidemark_wire::stream::StreamNumber;
@@ -29,15 +29,18 @@ pub(crate) struct Placing {
     /// As the last leader or the last step has left it. Before format 11 there is none, and each node goes by its own file.
     #[n(3)]
     pub conduct: Option<Box<Conduct>>,
+    #[n(4)]
+    pub appointments: Option<Vec<Appointment>>,
 }
 
 impl Placing {
     pub fn load_context(&self, store: &dyn Store, configured: &Context) -> Result<Arc<Context>, DiskError> {
-        Ok(self.with_conduct(self.load_plans(store, configured)?))
+        Ok(self.with_logged_settings(self.load_plans(store, configured)?))
     }
 
-    pub fn with_conduct(&self, context: Arc<Context>) -> Arc<Context> {
-        context.going_by(self.conduct.as_deref().unwrap_or(context.conduct_in_file())).unwrap_or(context)
+    pub fn with_logged_settings(&self, context: Arc<Context>) -> Arc<Context> {
+        let context = context.going_by(self.conduct.as_deref().unwrap_or(context.conduct_in_file())).unwrap_or(context);
+        context.with_appointments(self.appointments.as_deref().unwrap_or_default())
     }
 
     fn load_plans(&self, store: &dyn Store, configured: &Context) -> Result<Arc<Context>, DiskError> {

@@ -1,6 +1,6 @@
 //! How far a site has got with changes of the placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{LayoutId, OwnerId, Placement, SiteId, Stage, StreamEnd, Survivor};
@@ -26,6 +26,9 @@ pub struct PlacementStatus {
     /// The number of the last change of the schema that it has adopted, and the sites that this names to decide the next.
     pub schema_change: u64,
     pub voters: Vec<String>,
+    /// By the plan in force.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub admin_sites: BTreeSet<String>,
     /// The owners whose restored rows are closed to writers until the operator accepts them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restored_unaccepted: Vec<String>,
@@ -116,6 +119,7 @@ impl View {
             stream_ends,
             schema_change,
             voters,
+            admin_sites: self.context.base_plan.settings.admin_sites.clone(),
             restored_unaccepted,
             ..Default::default()
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
-use tidemark_base::{Format, PlanSpec, encoding};
+use tidemark_base::{Appointment, Format, PlanSpec, encoding};
 use tidemark_core::CheckRequest;
 use tokio::net::TcpStream;
 
@@ -111,6 +111,12 @@ impl AdminClient {
         self.request(Method::POST, "/retire", body.to_vec()).await.map(drop)
     }
 
+    /// Asks a site's leader to log `appointment`. Its plans show whether it has.
+    pub async fn appoint(&self, cluster_id: Option<&str>, appointment: &Appointment) -> anyhow::Result<()> {
+        let warrant = crate::warrant::sign(self.placement_token.as_bytes(), cluster_id, appointment);
+        self.request(Method::POST, "/appoint", encoding::encode(&(appointment, warrant)).to_vec()).await.map(drop)
+    }
+
     /// Asks a site's leader to go on without the eager peer `site`. Its status shows whether it does.
     pub async fn suspend(&self, site: &str) -> anyhow::Result<()> {
         self.request(Method::POST, "/suspend", serde_json::to_vec(site)?).await.map(drop)
@@ -135,6 +141,7 @@ impl AdminClient {
             (&Method::PUT, _) => (&self.fault_token, "application/json"),
             (&Method::POST, "/plan" | "/retire") => (&self.placement_token, "application/cbor"),
             (&Method::POST, "/suspend" | "/upgrade") => (&self.placement_token, "application/json"),
+            (&Method::POST, "/appoint") => (&self.token, "application/cbor"),
             _ => (&self.token, "application/json"),
         };
         let request = Request::builder()

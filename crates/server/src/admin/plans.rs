@@ -7,7 +7,10 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Heirs, LayoutId, Plan, PlanSpec, Retirement, RetirementRequest, RetirementStep, encoding};
+use tidemark_base::{
+    Access, Appointment, Heirs, LayoutId, Plan, PlanSpec, Retirement, RetirementRequest, RetirementStep, Warrant,
+    encoding,
+};
 use tidemark_core::Input;
 use tokio::sync::oneshot;
 
@@ -63,6 +66,21 @@ pub async fn retire(State(admin): State<Arc<Admin>>, headers: HeaderMap, body: B
     });
     let request = RetirementRequest { retirement, step, has_sequel, warrants };
     admin.mailbox.post(Event::Input(Input::Retire(Arc::new(request))));
+    Ok(StatusCode::ACCEPTED)
+}
+
+/// The caller shows a warrant in place of the `placement_token`, since this need be no admin site. `/plan` shows the outcome.
+pub async fn appoint(State(admin): State<Arc<Admin>>, body: Bytes) -> Result<StatusCode, Rejection> {
+    let (appointment, shown) = encoding::decode::<(Appointment, Warrant)>(&body)
+        .map_err(|_| (StatusCode::BAD_REQUEST, "that is not an appointment\n".to_owned()))?;
+    let fits = |key: &Vec<u8>| warrant::is_genuine(&shown, key, admin.config.cluster_id.as_deref(), &appointment);
+    if !admin.config.secrets.current().warrant_keys.iter().any(fits) {
+        return Err((
+            StatusCode::FORBIDDEN,
+            "this node has no secrets.pub that fits the caller's placement_token\n".into(),
+        ));
+    }
+    admin.mailbox.post(Event::Input(Input::Appoint(appointment)));
     Ok(StatusCode::ACCEPTED)
 }
 

@@ -71,6 +71,7 @@ impl Admin {
             .route("/suspend", post(suspend))
             .route("/upgrade", post(upgrade))
             .route("/retire", post(plans::retire))
+            .route("/appoint", post(plans::appoint))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/health", get(async || "ok\n"))
@@ -132,7 +133,7 @@ async fn authorize(
     let token = token_in(request.headers());
     let (name, wanted): (_, fn(&NodeSecrets) -> Option<&TokenDigest>) = match *request.method() {
         Method::GET | Method::HEAD => ("admin_token", |it| Some(&it.admin_token_sha256)),
-        Method::POST if matches!(request.uri().path(), "/check" | "/backup") => {
+        Method::POST if matches!(request.uri().path(), "/check" | "/backup" | "/appoint") => {
             ("admin_token", |it| Some(&it.admin_token_sha256))
         }
         Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend" | "/upgrade") => {

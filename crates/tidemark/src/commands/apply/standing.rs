@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use tidemark_base::{LayoutId, Plan, PlanSpec, Settings};
+use tidemark_base::{Appointment, LayoutId, Plan, PlanSpec, Settings};
 use tidemark_core::ChangeStatus;
 use tidemark_plan::Cluster;
 use tidemark_server::{NodeStatus, Plans};
@@ -17,8 +17,8 @@ use crate::survey::{Member, Roster, ask_each, leader};
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(5);
-pub const IF_ADMIN_SITES_ARE_LOST: &str = "If no admin site will come back, add a survivor to the admin_sites in the folder's \
-    resolved-cluster.toml, and restart every surviving node with that file";
+pub const IF_ADMIN_SITES_ARE_LOST: &str =
+    "If no admin site will come back, name them all in one `tidemark retire --lost`";
 
 pub struct Standing {
     pub in_force: Plan,
@@ -40,9 +40,14 @@ pub struct Standing {
 
 impl Standing {
     pub async fn ask(folder: &Folder, roster: &Roster) -> anyhow::Result<Self> {
+        Self::ask_with(folder, roster, None).await
+    }
+
+    /// It believes the heir of `appointment`, although the sites may have yet to hear of that.
+    pub async fn ask_with(folder: &Folder, roster: &Roster, appointment: Option<&Appointment>) -> anyhow::Result<Self> {
         let start = Instant::now();
         loop {
-            match Self::ask_once(roster).await {
+            match Self::ask_once(roster, appointment).await {
                 Err(_) if start.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(200)).await,
                 outcome => return outcome.with_context(|| format!("see `{}`", folder.command("status"))),
             }
@@ -69,14 +74,15 @@ impl Standing {
         self.aim.placement.spec().number
     }
 
-    async fn ask_once(roster: &Roster) -> anyhow::Result<Self> {
+    async fn ask_once(roster: &Roster, appointment: Option<&Appointment>) -> anyhow::Result<Self> {
         let mut leaders = leaders(roster.members.iter()).await;
         let reached = leaders.iter().map(|(member, _)| member.site.clone()).collect();
         let progress =
             |status: &NodeStatus| status.core.placement.change.as_ref().map(|it| (it.number, it.stage, it.has_ended));
         leaders.retain(|(_, status)| status.core.serving);
         anyhow::ensure!(!leaders.is_empty(), "no site of the cluster serves");
-        let believed = ask_admin_sites(roster, &leaders).await?.into_iter().max_by_key(|(it, _)| progress(it));
+        let believed =
+            ask_admin_sites(roster, &leaders, appointment).await?.into_iter().max_by_key(|(it, _)| progress(it));
         let (status, Plans { in_force, aim, layouts, homes }) = believed.context(
             "none of the folder's admin_sites that serve is one by the others' word. If a change of that list was cut short, \
              `tidemark apply` the file that is in force: the old one before the step `switch`, and the new one from there on",
@@ -110,6 +116,7 @@ impl Standing {
 async fn ask_admin_sites<'a>(
     roster: &Roster,
     leaders: &'a [(Member, NodeStatus)],
+    appointment: Option<&Appointment>,
 ) -> anyhow::Result<Vec<(&'a NodeStatus, Plans)>> {
     let admits = |list: &BTreeSet<String>, member: &Member| list.is_empty() || list.contains(&member.site);
     let listed = &roster.cluster.settings.admin_sites;
@@ -120,7 +127,8 @@ async fn ask_admin_sites<'a>(
     );
     let answers = ask_each(asked.iter().map(|(member, _)| member), async |member| member.admin.plans().await).await;
     let answers = answers.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let lists = BTreeSet::from_iter(answers.iter().map(|plans| plans.in_force.settings().admin_sites.clone()));
+    let mut lists = BTreeSet::from_iter(answers.iter().map(|plans| plans.in_force.settings().admin_sites.clone()));
+    lists.retain(|list| !appointment.is_some_and(|it| it.applies_to(list)));
     let believed = asked.into_iter().zip(answers).filter(|((it, _), _)| lists.iter().all(|list| admits(list, it)));
     Ok(believed.map(|((_, status), plans)| (status, plans)).collect())
 }

@@ -13,8 +13,8 @@ use tidemark_plan::Cluster;
 
 use super::from_backup::Backup;
 use super::losses::Losses;
-use super::{Arguments, POLL_INTERVAL, find_silent, indexes, list, moved_rows};
-use crate::commands::apply::standing::{IF_ADMIN_SITES_ARE_LOST, Standing};
+use super::{Arguments, POLL_INTERVAL, appointing, find_silent, indexes, list, moved_rows};
+use crate::commands::apply::standing::Standing;
 use crate::commands::apply::{nodes, progress};
 use crate::local::Folder;
 use crate::output::{note, say};
@@ -24,6 +24,8 @@ use crate::survey::Roster;
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
 /// How long the other sites may take until all of them serve.
 const PATIENCE: Duration = Duration::from_secs(15);
+pub const ONLY_ADMIN_SITE: &str = "it is the only one of the admin_sites; add another with `tidemark apply` first, or undo \
+    the change that has made it so";
 
 pub struct Job {
     pub folder: Folder,
@@ -75,6 +77,7 @@ impl Job {
 
     /// Returns whether nothing is left to accept. If it `is_last` of the command's jobs, it does not wait for the heir's standby.
     pub async fn carry_out(&self, may_accept: bool, is_last: bool) -> anyhow::Result<bool> {
+        self.appoint_heir().await?;
         let (mut has_request_ids, mut has_taken_over) = (false, false);
         let (outlook, unaccepted) = loop {
             let outlook = self.look().await?;
@@ -133,6 +136,18 @@ impl Job {
         Ok(unaccepted.is_none())
     }
 
+    /// If all the admin sites are lost. A site that is joining is told if it runs, since the change may have to be completed.
+    async fn appoint_heir(&self) -> anyhow::Result<()> {
+        let Some(appointment) = appointing::appointment(&self.folder.roster()?.cluster, &self.heirs) else {
+            return Ok(());
+        };
+        let (mut others, standing) = ask_others(&self.folder, &self.heirs).await?;
+        let is_needed = |name| standing.in_force.placement.site_named(name).is_some();
+        let sites = others.cluster.sites.iter().filter(|it| is_needed(&it.name) || standing.reached.contains(&it.name));
+        others.cluster.sites = sites.cloned().collect();
+        appointing::make(&appointment, &others).await
+    }
+
     /// Waits until all the other sites have leaders, and makes sure that the retirement can go on from where they stand.
     async fn look(&self) -> anyhow::Result<Outlook> {
         let start = Instant::now();
@@ -172,12 +187,18 @@ impl Job {
             }
         };
         let mut survivors = file_of(present.heirs.keys().fold(present.clone(), |spec, idle| spec.without(idle)));
+        if survivors.settings.admin_sites.is_empty() {
+            let appointment = appointing::appointment(&self.folder.roster()?.cluster, &self.heirs);
+            survivors
+                .settings
+                .admin_sites
+                .extend(appointment.filter(|it| it.applies_to(&in_force.settings.admin_sites)).map(|it| it.heir));
+        }
         ensure!(
             !survivors.settings.admin_sites.is_empty()
                 || in_force.settings.admin_sites.is_empty()
                 || listed.cluster.settings.admin_sites.is_empty(),
-            "{}",
-            only_admin_site()
+            ONLY_ADMIN_SITE
         );
         (survivors.order, survivors.placement_number) =
             (None, standing.highest_number.max(listed.cluster.placement_number) + 1);
@@ -412,7 +433,8 @@ impl Job {
 pub async fn ask_others(folder: &Folder, heirs: &Heirs) -> anyhow::Result<(Roster, Standing)> {
     let roster = folder.roster()?;
     let others = Roster::new(without(&roster.cluster, heirs)?, roster.secrets, roster.authority_file)?;
-    let standing = Standing::ask(folder, &others).await?;
+    let standing =
+        Standing::ask_with(folder, &others, appointing::appointment(&roster.cluster, heirs).as_ref()).await?;
     Ok((others, standing))
 }
 
@@ -423,13 +445,6 @@ fn without(cluster: &Cluster, heirs: &Heirs) -> anyhow::Result<Cluster> {
         ensure!(cluster.site(heir).is_some(), "the heir must be another site of the cluster");
         rest = rest.retiring(site, heir);
     }
-    ensure!(rest.settings.admin_sites.is_empty() == cluster.settings.admin_sites.is_empty(), "{}", only_admin_site());
+    rest.settings.admin_sites.extend(appointing::appointment(cluster, heirs).map(|it| it.heir));
     Ok(rest)
-}
-
-fn only_admin_site() -> String {
-    format!(
-        "it is the only one of the admin_sites; add another with `tidemark apply` first, or undo the change that has made it so. \
-         {IF_ADMIN_SITES_ARE_LOST}"
-    )
 }

@@ -8,6 +8,7 @@
 //! A site may be lost while another is idle, between its handover and its removal. The idle one then takes part in the lost one's
 //! retirement, and is removed afterwards. The folder lists both until that is done.
 
+mod appointing;
 mod from_backup;
 pub mod indexes;
 mod job;
@@ -201,7 +202,12 @@ async fn sort_out(folder: &Folder, heirs: Heirs) -> anyhow::Result<(Heirs, Heirs
     let watched = heirs.keys().filter(|name| placement.site_named(name).is_some_and(is_needed));
     let silent = find_silent(&others, watched.cloned().collect(), WATCHED_FOR).await;
     let is_sealed = |name: &str| placement.spec().losses().any(|loss| placement.site_name(loss.site) == name);
-    Ok(heirs.into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site)))
+    let (lost, live) = heirs.clone().into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site));
+    let cluster = folder.roster()?.cluster;
+    let [of_all, of_lost] = [&heirs, &lost].map(|it| appointing::appointment(&cluster, it).is_some());
+    let is_over = heirs.keys().all(|site| placement.site_named(site).is_none());
+    ensure!(of_all == of_lost || is_over, job::ONLY_ADMIN_SITE);
+    Ok((lost, live))
 }
 
 /// Those of `sites` that no leader of `others` hears from for as long as `patience`.
