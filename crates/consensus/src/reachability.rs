@@ -16,6 +16,12 @@ impl Consensus {
         (is_reachable && !has_stepped_down).then_some(leader)
     }
 
+    /// Whether the process that answers as `member` is the one that holds its seat.
+    pub fn reaches_seat_holder(&self, now: Moment, member: u8) -> bool {
+        let holds_seat = |known| self.recovery.seats().of(member).is_held_by(known);
+        self.members.is_reachable(now, member) && self.members.incarnation_of(member).is_some_and(holds_seat)
+    }
+
     /// The first entry in this node's log that it does not know to be committed.
     pub fn first_uncommitted(&self) -> Option<LogIndex> {
         let log = &self.raft.raft.raft_log;

@@ -106,7 +106,6 @@ impl Consensus {
 
     pub(crate) fn send_hello(&mut self, now: Moment, member: u8, newcomer: Option<(Incarnation, Moment)>) {
         let keeper = self.stop.as_ref().and_then(|stop| stop.keeper);
-        let holds_seat = |known| self.recovery.seats().of(member).is_held_by(known);
         let hello = Hello {
             sent: now,
             echo: Moment(0),
@@ -116,8 +115,7 @@ impl Consensus {
             incarnations: Vec::new(),
             final_state: keeper.filter(|&(keeper, _)| keeper == member).map(|(_, state)| state),
             voucher: None,
-            reaches_seat_holder: self.members.is_reachable(now, member)
-                && self.members.incarnation_of(member).is_some_and(holds_seat),
+            reaches_seat_holder: self.reaches_seat_holder(now, member),
         };
         self.outbox.push(self.members.address_hello(member, newcomer, hello));
     }

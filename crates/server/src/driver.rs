@@ -237,6 +237,10 @@ impl Driver {
                 let in_force = PlanSpec::of(self.node.plan_in_force());
                 let _ = reply.send((in_force, self.node.plan_aimed_at().cloned()));
             }
+            Event::IsRival(peer, caller, reply) => {
+                let is_taken = self.node.reaches_seat_holder(clock::now(), peer);
+                let _ = reply.send(is_taken && self.services.network.would_displace(peer, caller));
+            }
             Event::Leadership(reply) => drop(reply.send(self.node.leadership(clock::now()))),
             Event::Waits(reply) => drop(reply.send(self.node.waits())),
             Event::Status(reply) => {

@@ -54,6 +54,8 @@ pub enum Event {
     /// Asks for the plan in force, and the one that the last change leads to.
     Plans(oneshot::Sender<(PlanSpec, Option<PlanSpec>)>),
     Status(oneshot::Sender<(Status, Vec<PeerStatus>)>),
+    /// Asks whether a caller has the name of a member that another process is at work as.
+    IsRival(NodeId, crate::peer::Process, oneshot::Sender<bool>),
     Leadership(oneshot::Sender<tidemark_core::Leadership>),
     Waits(std::sync::mpsc::Sender<Waits>),
 }
@@ -155,6 +157,12 @@ impl Mailbox {
             drop(state);
             self.waker.wake_after(wait);
         }
+    }
+
+    pub async fn is_rival(&self, peer: NodeId, caller: crate::peer::Process) -> bool {
+        let (reply, answer) = oneshot::channel();
+        self.post(Event::IsRival(peer, caller, reply));
+        answer.await.expect("the core thread lasts as long as the process")
     }
 
     pub async fn status(&self) -> (Status, Vec<PeerStatus>) {

@@ -307,6 +307,11 @@ impl Node {
         }
     }
 
+    /// Whether `peer` is of this site, and the process that was last admitted under its name answers.
+    pub fn reaches_seat_holder(&self, now: Moment, peer: NodeId) -> bool {
+        peer.site == self.id.site && self.consensus.reaches_seat_holder(now, peer.member)
+    }
+
     pub fn status(&self, now: Moment) -> Status {
         let placement = self.context.placement();
         let (log_first, log_last) = self.consensus.log_extent();

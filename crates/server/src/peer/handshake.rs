@@ -5,6 +5,8 @@
 //! The dialer goes first: a stranger who dials learns nothing to
 //! test guesses against. This keeps out strangers and misconfigured nodes, but not someone who can alter traffic, nor
 //! one node that claims to be another. For those, TLS goes beneath, and the claim must match the certificate.
+//!
+//! A member that is at work keeps its connection: another process of its name gets a proof that says so, and nothing else.
 
 use std::sync::Arc;
 
@@ -16,7 +18,7 @@ use tidemark_base::{Address, Format, Formats, NodeId, SiteId, Warrant, encoding}
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::Wire;
+use super::{Process, Wire};
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::keyring::Keyring;
@@ -67,7 +69,13 @@ impl std::fmt::Display for Retired {
 
 impl std::error::Error for Retired {}
 
+/// A member has proved who it is, and says that another process is at work as this node.
+#[derive(Debug, thiserror::Error)]
+#[error("another process has been admitted to the site as this node, and still runs")]
+pub struct Rivalled;
+
 pub struct Handshake {
+    process: u64,
     node: NodeId,
     site_name: String,
     cluster_id: Option<String>,
@@ -104,6 +112,15 @@ struct Greeting {
     /// Where the sender listens for peers, if the greeting has room for that.
     #[n(8)]
     address: Option<Address>,
+    /// Drawn at each start.
+    #[n(9)]
+    process: Option<u64>,
+}
+
+impl Greeting {
+    fn process(&self) -> Option<Process> {
+        Some(Process { id: self.process?, placement_number: self.placement_number })
+    }
 }
 
 /// The greetings of one connection.
@@ -120,6 +137,7 @@ impl Handshake {
         let spec = config.plan.placement.spec();
         let encoded = encoding::encode(spec);
         Self {
+            process: u64::from_be_bytes(random_bytes()),
             node: config.node,
             site_name: config.plan.placement.site_name(config.node.site).into(),
             cluster_id: config.cluster_id.clone(),
@@ -136,29 +154,38 @@ impl Handshake {
 
     pub async fn call(&self, mut socket: TcpStream, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
         let Some(credentials) = self.tls.as_ref().map(|tls| tls.current()) else {
-            let newest = self.dial(&mut socket, peer, purpose).await?;
-            return Ok(Wire::plain(socket.into_std()?).with_newest_format(newest));
+            let (greeting, newest) = self.dial(&mut socket, peer, purpose).await?;
+            return Ok(Wire::plain(socket.into_std()?).greeted_by(greeting.process(), newest));
         };
         let connected = credentials.dialer.connect(&self.name_of(peer)?, socket).await;
         let mut stream = connected.map_err(explain_tls_failure)?;
-        let newest = self.dial(&mut stream, peer, purpose).await?;
-        Ok(Wire::encrypted(stream.into())?.with_newest_format(newest))
+        let (greeting, newest) = self.dial(&mut stream, peer, purpose).await?;
+        Ok(Wire::encrypted(stream.into())?.greeted_by(greeting.process(), newest))
     }
 
-    pub async fn answer(&self, mut socket: TcpStream) -> anyhow::Result<Call> {
+    /// `is_rival` is asked about a member that calls for messages.
+    pub async fn answer<F: Future<Output = bool>>(
+        &self,
+        mut socket: TcpStream,
+        is_rival: impl FnOnce(NodeId, Process) -> F,
+    ) -> anyhow::Result<Call> {
         let Some(credentials) = self.tls.as_ref().map(|tls| tls.current()) else {
-            let (Greeting { node: peer, purpose, .. }, newest) = self.accept(&mut socket).await?;
-            return Ok(Call { peer, purpose, wire: Wire::plain(socket.into_std()?).with_newest_format(newest) });
+            let (greeting @ Greeting { node: peer, purpose, .. }, newest) = self.accept(&mut socket, is_rival).await?;
+            return Ok(Call {
+                peer,
+                purpose,
+                wire: Wire::plain(socket.into_std()?).greeted_by(greeting.process(), newest),
+            });
         };
         let mut stream = credentials.peers.accept(socket).await.map_err(explain_tls_failure)?;
-        let (Greeting { node: peer, purpose, .. }, newest) = self.accept(&mut stream).await?;
+        let (greeting @ Greeting { node: peer, purpose, .. }, newest) = self.accept(&mut stream, is_rival).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         tls::check_identity(chain, &self.name_of(peer)?)?;
-        Ok(Call { peer, purpose, wire: Wire::encrypted(stream.into())?.with_newest_format(newest) })
+        Ok(Call { peer, purpose, wire: Wire::encrypted(stream.into())?.greeted_by(greeting.process(), newest) })
     }
 
-    /// Returns the newest format that the peer knows.
-    async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<Format>
+    /// Returns the peer's greeting and the newest format that it knows.
+    async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<(Greeting, Format)>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
@@ -169,12 +196,14 @@ impl Handshake {
             .write_all(hmac::sign(&key_of(&self.secrets.current()), &transcript(b"dialer", &ours, &theirs)).as_ref())
             .await?;
         stream.flush().await?;
-        self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await?;
+        if self.check_proof(stream, &[b"listener", b"refuser"], &ours, &theirs).await? == b"refuser" {
+            return Err(Rivalled.into());
+        }
         if greeting.removed.contains(&self.node.site) {
             let is_believed = self.directory.believes_removal(peer.site) || self.is_shown_warrant(stream).await;
             return Err(Retired { is_believed }.into());
         }
-        Ok(their_newest)
+        Ok((greeting, their_newest))
     }
 
     /// A peer that has none hangs up.
@@ -186,7 +215,11 @@ impl Handshake {
     }
 
     /// Returns the dialer's greeting and the newest format that it knows.
-    async fn accept<S>(&self, stream: &mut S) -> anyhow::Result<(Greeting, Format)>
+    async fn accept<S, F: Future<Output = bool>>(
+        &self,
+        stream: &mut S,
+        is_rival: impl FnOnce(NodeId, Process) -> F,
+    ) -> anyhow::Result<(Greeting, Format)>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
@@ -197,15 +230,26 @@ impl Handshake {
         if !is_removed {
             self.check(&greeting)?;
         }
-        self.check_proof(stream, &transcript(b"dialer", &theirs, &ours)).await?;
+        self.check_proof(stream, &[b"dialer"], &theirs, &ours).await?;
+        let is_member = greeting.node.site == self.node.site && greeting.purpose == Purpose::Messages;
+        let is_rival = match greeting.process() {
+            Some(caller) if is_member => is_rival(greeting.node, caller).await,
+            _ => false,
+        };
+        let role: &[u8] = if is_rival { b"refuser" } else { b"listener" };
         stream
-            .write_all(hmac::sign(&key_of(&self.secrets.current()), &transcript(b"listener", &theirs, &ours)).as_ref())
+            .write_all(hmac::sign(&key_of(&self.secrets.current()), &transcript(role, &theirs, &ours)).as_ref())
             .await?;
         if is_removed && let Some(warrant) = self.directory.warrant_for(greeting.node.site) {
             stream.write_all(&warrant.0).await?;
         }
         stream.flush().await?;
         ensure!(!is_removed, "it is a node of a site that has been retired; stop it for good");
+        ensure!(
+            !is_rival,
+            "another machine is at work as {}; stop the one that was replaced",
+            self.name_of(greeting.node)?
+        );
         if let Some(address) = greeting.address.clone() {
             self.directory.note_announced(greeting.node, greeting.placement_number, address);
         }
@@ -227,6 +271,7 @@ impl Handshake {
             removed: self.directory.removed_sites().into_iter().take(REMOVED_MAX).collect(),
             site_size: self.site_size,
             address: self.address.clone(),
+            process: Some(self.process),
         };
         if encoding::encode(&greeting).len() > u8::MAX.into() {
             greeting.address = None;
@@ -291,13 +336,21 @@ impl Handshake {
         Ok(self.directory.peer(peer).context(advice)?.name)
     }
 
-    async fn check_proof(&self, stream: &mut (impl AsyncRead + Unpin), transcript: &[u8]) -> anyhow::Result<()> {
+    /// Returns the one of `roles` that it is for.
+    async fn check_proof(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+        roles: &[&'static [u8]],
+        dialer: &[u8],
+        listener: &[u8],
+    ) -> anyhow::Result<&'static [u8]> {
         let mut proof = [0; PROOF_BYTES];
         stream.read_exact(&mut proof).await.context("it hung up; if this goes on, compare the nodes' node_secret")?;
-        let is_proved =
-            self.secrets.current().accepted().any(|it| hmac::verify(&key_of(it), transcript, &proof).is_ok());
-        ensure!(is_proved, "it does not have this node's node_secret");
-        Ok(())
+        let secrets = self.secrets.current();
+        let is_proved = |role: &&[u8]| {
+            secrets.accepted().any(|it| hmac::verify(&key_of(it), &transcript(role, dialer, listener), &proof).is_ok())
+        };
+        roles.iter().copied().find(is_proved).context("it does not have this node's node_secret")
     }
 }
 
@@ -326,11 +379,15 @@ mod tests {
         Handshake::new(&Config::example(name))
     }
 
+    async fn no_rival(_: NodeId, _: Process) -> bool {
+        false
+    }
+
     /// What the listener, A-1, makes of `dialer`, which believes that it is calling `expected`.
     async fn meet(dialer: &Handshake, expected: &str, purpose: Purpose) -> Result<NodeId, String> {
         let (mut near, mut far) = tokio::io::duplex(1024);
         let dial = async move { dialer.dial(&mut near, node(expected).node, purpose).await };
-        let accept = async move { node("A-1").accept(&mut far).await };
+        let accept = async move { node("A-1").accept(&mut far, no_rival).await };
         let (dialed, accepted) = tokio::join!(dial, accept);
         assert_eq!(dialed.is_ok(), accepted.is_ok());
         accepted.map(|(greeting, _)| greeting.node).map_err(|error| error.to_string())
@@ -380,8 +437,10 @@ mod tests {
                 node.directory.raise_format(in_force);
                 node
             });
-            let dial = async move { dialer.dial(&mut near, node("A-1").node, Purpose::Messages).await };
-            let accept = async move { listener.accept(&mut far).await.map(|(_, newest)| newest) };
+            let dial = async move {
+                dialer.dial(&mut near, node("A-1").node, Purpose::Messages).await.map(|(_, newest)| newest)
+            };
+            let accept = async move { listener.accept(&mut far, no_rival).await.map(|(_, newest)| newest) };
             let (dialed, accepted) = tokio::join!(dial, accept);
             [dialed, accepted].map(|result| result.map(|it| it.0).map_err(|error| error.to_string()))
         };
@@ -397,7 +456,7 @@ mod tests {
     async fn a_node_from_before_version_ranges_is_refused_by_its_version() {
         let (mut near, mut far) = tokio::io::duplex(1024);
         near.write_all(&[&b"tidemark\0\x03"[..], &[0xff; 71]].concat()).await.unwrap();
-        let error = node("A-1").accept(&mut far).await.err().unwrap();
+        let error = node("A-1").accept(&mut far, no_rival).await.err().unwrap();
         assert!(error.to_string().contains("none after format 3"), "{error}");
     }
 
@@ -409,7 +468,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         for (sent, has_advice) in [(&b"\x16\x03"[..], false), (MAGIC, true)] {
             TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().write_all(sent).await.unwrap();
-            let error = node.answer(listener.accept().await.unwrap().0).await.err().unwrap();
+            let error = node.answer(listener.accept().await.unwrap().0, no_rival).await.err().unwrap();
             assert_eq!(format!("{error:#}").contains("certificates"), has_advice, "{error:#}");
         }
     }

@@ -22,4 +22,4 @@ pub use injector::Injector;
 pub use link_faults::LinkFaults;
 pub use network::{Arrival, Network};
 pub use switchboard::Switchboard;
-pub use wire::Wire;
+pub use wire::{Process, Wire};

@@ -22,7 +22,7 @@ use super::connection::Connection;
 use super::frame::{self, Source};
 use super::link::Link;
 use super::sockets::Sockets;
-use super::{LinkFaults, Wire};
+use super::{LinkFaults, Process, Wire};
 use crate::config::Config;
 use crate::poller::{Poller, Token};
 use crate::secrets::random_bytes;
@@ -132,6 +132,12 @@ impl Network {
 
     pub fn connected_peers(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().filter(|(_, link)| link.sending.is_some()).map(|(&peer, _)| peer)
+    }
+
+    /// Whether `caller` would take the place of another process of that name, with no later file to show that the node has moved.
+    pub fn would_displace(&self, peer: NodeId, caller: Process) -> bool {
+        let present = self.links.get(&peer).and_then(|link| self.connections[&link.sending?].wire().process);
+        present.is_some_and(|it| it.id != caller.id && it.placement_number >= caller.placement_number)
     }
 
     /// Nothing leaves before the next [`Network::flush`].

@@ -2,13 +2,13 @@
 
 use std::net::Shutdown;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::{Address, NodeId};
-use tidemark_core::{Input, SnapshotEvent, SnapshotId};
+use tidemark_core::{DiskError, Input, SnapshotEvent, SnapshotId};
 use tidemark_front::{Connections, Inquiry, LogThrottle, NodeReport};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
-use super::handshake::{Call, Handshake, Purpose, Retired};
+use super::handshake::{Call, Handshake, Purpose, Retired, Rivalled};
 use super::inquiries::{self, Respondent};
 use super::snapshot::Transfer;
 use super::{Injector, Wire};
@@ -33,6 +33,8 @@ const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 128;
 const SNAPSHOTS_SENT_MAX: usize = 2;
 const INQUIRIES_ANSWERED_MAX: usize = 32;
+/// A node ends once its site has called it a rival so often in a row, which takes seconds. Its own last run can explain only a few.
+const REFUSALS_MAX: u32 = 64;
 
 pub struct Switchboard {
     config: Arc<Config>,
@@ -46,6 +48,7 @@ pub struct Switchboard {
     inquiries_answered: Semaphore,
     /// Whether [`Self::ask_admin_sites`] is at work.
     is_asking: AtomicBool,
+    refusals: AtomicU32,
     /// Apart, so that calls from just anyone cannot hide that this node fails to reach a peer.
     dial_warning: LogThrottle,
     call_warning: LogThrottle,
@@ -73,6 +76,7 @@ impl Switchboard {
             injector,
             snapshots_sent,
             is_asking: AtomicBool::new(false),
+            refusals: AtomicU32::new(0),
             dial_warning,
             call_warning,
         })
@@ -86,6 +90,9 @@ impl Switchboard {
             if connected.as_ref().is_err_and(|error| error.is::<Retired>()) {
                 own.clone().ask_admin_sites();
             }
+            if peer.site == own.config.node.site {
+                own.count_refusals(&connected);
+            }
             if let Err(error) =
                 connected.and_then(|wire| own.hand_to_core(peer, wire, |peer, wire| Event::Connected { peer, wire }))
             {
@@ -95,6 +102,16 @@ impl Switchboard {
                 own.mailbox.post(Event::DialFailed(peer));
             }
         });
+    }
+
+    fn count_refusals(&self, connected: &anyhow::Result<Wire>) {
+        match connected {
+            Ok(_) => self.refusals.store(0, Ordering::Relaxed),
+            Err(error) if error.is::<Rivalled>() && self.refusals.fetch_add(1, Ordering::Relaxed) >= REFUSALS_MAX => {
+                self.disk.fail(&DiskError::Superseded { is_rival_running: true })
+            }
+            Err(_) => {}
+        }
     }
 
     /// A site that has no say in the placement has called this one retired. The sites that have one may be no neighbours
@@ -227,7 +244,8 @@ impl Switchboard {
 
     async fn identify(&self, socket: TcpStream) -> anyhow::Result<Call> {
         prepare(&socket)?;
-        timeout(ACCEPT_TIMEOUT, self.handshake.answer(socket)).await.context("it does not say who it is")?
+        let answer = self.handshake.answer(socket, |peer, caller| self.mailbox.is_rival(peer, caller));
+        timeout(ACCEPT_TIMEOUT, answer).await.context("it does not say who it is")?
     }
 
     async fn answer(self: &Arc<Self>, Call { peer, purpose, wire }: Call) -> anyhow::Result<()> {

@@ -14,11 +14,21 @@ pub const READ_BYTES: usize = 64 << 10;
 /// How much is encrypted ahead of the socket, and so the most that one write sends.
 const ENCRYPTED_BYTES_MAX: usize = 512 << 10;
 
+/// One run of a node, as it has greeted.
+#[derive(Clone, Copy)]
+pub struct Process {
+    pub id: u64,
+    /// That of its cluster file.
+    pub placement_number: u32,
+}
+
 /// `Read` and `Write` are for a socket that blocks; `receive` and `send` for one that does not.
 pub struct Wire {
     pub socket: TcpStream,
     /// That the peer's program knows.
     pub newest_format: Format,
+    /// Unless the peer's program is too old to say.
+    pub process: Option<Process>,
     tls: Option<Box<rustls::Connection>>,
     /// Room for one read. rustls would ask the socket for 4 KiB at a time.
     encrypted: Vec<u8>,
@@ -26,7 +36,7 @@ pub struct Wire {
 
 impl Wire {
     pub fn plain(socket: TcpStream) -> Self {
-        Self { socket, newest_format: Formats::KNOWN.oldest, tls: None, encrypted: Vec::new() }
+        Self { socket, newest_format: Formats::KNOWN.oldest, process: None, tls: None, encrypted: Vec::new() }
     }
 
     pub fn encrypted(stream: TlsStream<tokio::net::TcpStream>) -> io::Result<Self> {
@@ -41,8 +51,8 @@ impl Wire {
         Ok(Self { tls: Some(Box::new(tls)), ..Self::plain(socket.into_std()?) })
     }
 
-    pub fn with_newest_format(self, newest_format: Format) -> Self {
-        Self { newest_format, ..self }
+    pub fn greeted_by(self, process: Option<Process>, newest_format: Format) -> Self {
+        Self { process, newest_format, ..self }
     }
 
     /// Reads the socket once, and appends all that can be decrypted, even if it came with the handshake. Returns the
