@@ -1,4 +1,4 @@
-# A replaced machine that comes back shuts the new one out (open)
+# A replaced machine that comes back shuts the new one out
 
 **Who found it.** An independent reading of the manual's limits.
 
@@ -7,7 +7,12 @@ We expected the new process to end, as the manual said. It does not, since nothi
 
 **Cause.** A node sends to a peer on its newest connection, and a leader gives a member's seat to any process that asks.
 
-**Why it is open.** The leader could refuse a process whose disk is from before the seat's holder, while that holder answers. It must not refuse it for longer, since a node on an older disk has to rejoin unaided.
-But the old machine's call has by then displaced the holder's connection, so the holder seems dead. The peer port would have to keep both callers, and address messages by process. That was not built.
+**Fix.** A greeting names its process. A member refuses a call for messages, in the handshake, if it is connected to another process of that name, the seat's holder answers, and the caller has no later cluster file.
+The caller is told, and ends after 64 refusals in a row. Safety still rests on the seats alone.
 
-**Test.** `tests/defects/disks/old_machine_evicts_its_replacement.py`, which is expected to fail.
+Two ideas were given up. Keeping both callers needs messages that are addressed by process. Comparing files does not do: `deploy` gives a new address no new number, and with host names the files are the same.
+
+**Cost.** Ten bytes in a greeting, which an earlier release ignores, and one question to the core thread for each member's call. A new machine that is started while the old one is at work is now the one to end.
+An old machine still gets in while the new one is down or paused.
+
+**Test.** `tests/defects/disks/old_machine_evicts_its_replacement.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None. The product is unchanged.
 
-**Left.** From reading, and not tried: the receiver uses the field only to drop what is too new for its program. A relay that lies could lower it, and so have a program that missed an upgrade open a true message of the newer format. Preventing that needs the sender's format inside the seal too.
+**It led to** [another fix](relay_lowers_format_of_detour.md), since a relay could also lower the field.

@@ -10,5 +10,4 @@
 
 **Cost.** As after a handover, the two sites' clients share one space of ids.
 
-**What it does not cover.** Ids from after the backup are lost with the port, even if a copy has their rows (X21).
-If a table comes from a copy that is older than the backup, a repeat is told the truth, that it had committed, although that row is lost.
+**What it does not cover.** Ids from after the backup, and copies that are older than it. [Receipts](repeat_at_heir_doubles_surviving_effect.md) cover those.

@@ -1,9 +1,14 @@
-# A site on an older term stays cut off although it has lost no record (open)
+# A site on an older term stays cut off although it has lost no record
 
 **How it shows.** Found by trying the neighbours of [a related fix](holder_ignores_site_on_older_term.md), and older than that. A's only disk goes back by two elections, with no write in between. A serves, but exact reads of its rows at B get `55T02`.
 
 **Cause.** `Contacts::hear` drops pings of a term below the last heard. By the code, that lasts until B has a new leader or A's term has caught up.
 
-**Why it is open.** No fix has been tried. B could forget a term after a silence, but would then give a replaced leader proofs of contact. It seems safer for A to raise its term to the one in B's reply, with a bound against a liar.
+**Fix.** B forgets the term that it last heard, if a ping that seems older echoes one of B's own from well after that, and its sender had a majority then (`Contact::has_gone_back`). A late ping cannot show that.
+A replaced leader could for a moment at most, and gets no more than any new leader of B would give it.
 
-**Test.** `tests/defects/disks/site_on_older_term_stays_cut_off.py`, which is expected to fail.
+Raising A's term to the one in B's reply was given up on paper: a captured node could then force elections at every other site.
+
+**Cost.** None, and no format changes. By reading, a fill or a reseed that a lost term had begun still waits until A's term has passed that.
+
+**Test.** `tests/defects/disks/site_on_older_term_stays_cut_off.py`.

@@ -3,7 +3,7 @@
 Class: promise
 Promise: docs/failures.md: a restarted node "needs no operator". Nothing is lost.
 Cause: a peer's newest call displaces its connection, and a leader gives the seat to any process that asks (`handle_hello`).
-Right outcome: the new machine goes on taking writes.
+Right outcome: the new machine goes on taking writes, and the old one ends.
 """
 
 import shutil
@@ -30,8 +30,9 @@ with Deployed(BIN, f"[sites]\nA = [{', '.join([*others, old])}]\n") as it:
     if not it.ask("A", "SELECT 1", node=2, limit=120):
         not_staged(it.error)
     it.start("old")
-    deadline, writes = time.monotonic() + 60, True
-    while writes and time.monotonic() < deadline:
+    deadline, writes = time.monotonic() + 180, True
+    while writes and it.nodes["old"].poll() is None and time.monotonic() < deadline:
         writes = it.ask("A", "DROP TABLE IF EXISTS t; CREATE TABLE t (n integer)", node=2, limit=10) is not None
         time.sleep(0.2)
-    verdict(not writes, f"the new machine takes writes: {writes}")
+    has_ended = it.nodes["old"].poll() is not None and any("Two machines run this node" in line for line in it.log("old"))
+    verdict(not (writes and has_ended), f"the new machine takes writes: {writes}; the old one has ended: {has_ended}")

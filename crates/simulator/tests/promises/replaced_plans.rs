@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, SiteId};
+use tidemark_base::{NodeId, Placement, Retirement, RetirementStep, SiteId};
 use tidemark_core::{Freshness, Outcome};
 use tidemark_simulator::{Fault, Op, Simulation, Terms, Violation};
 
@@ -136,6 +136,25 @@ fn a_replan_that_commits_near_its_deadline_is_answered_in_time_without_its_leade
         cluster.write(cluster.roles(LOW)[0], booking(&cluster, "LOW", "notes"))?;
         cluster.finish()?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_is_removed_while_it_runs_misses_no_answered_replan() -> Script {
+    let mut mix = mix();
+    // Otherwise it would have left the writer behind, and would refuse the booking for that reason.
+    mix.tuning.timeouts.stall = millis(10_000);
+    mix.tuning.timeouts.trail_max = millis(10_000);
+    let (mut cluster, old) = (start_with(mix)?, plan());
+    cluster.run_for(millis(2000))?;
+    let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
+    let last = Placement::new(old.placement.spec().handed_over("LOW", "TOP").without("LOW"));
+    cluster.retire(TOP, &Retirement::of("LOW", "TOP", old.with_placement(last, &old)), RetirementStep::Seal, false);
+    assert!(cluster.run_until(millis(5000), |it| it.plan_in_force(TOP).placement.is_removed(LOW))?);
+    let ops = replan(&cluster);
+    time(&mut cluster, top, ops)?;
+    let outcome = cluster.write(low, booking(&cluster, "LOW", "notes"))?;
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
     Ok(())
 }
 
