@@ -111,7 +111,17 @@ impl Leader {
         let next = self.next_step().cloned();
         self.clocks.early.upstream.is_removing =
             next.as_ref().is_some_and(|(step, change)| step.serial == 0 && change.new.placement.loss.is_some());
-        let Some((step, change)) = next.filter(|(step, change)| self.may_take(host, *step, change)) else {
+        // No write waits for a site that has been removed, and one that is taken for lost may be running.
+        let (placement, mut is_counted_on) = (self.context.placement(), false);
+        if let Some((_, change)) = next.as_ref().filter(|_| self.clocks.early.upstream.is_removing) {
+            let is_removed =
+                |&it: &SiteId| change.new.placement.sites.iter().all(|(name, _)| name != placement.site_name(it));
+            for holder in placement.audience(self.context.site).into_iter().filter(is_removed) {
+                is_counted_on |= !self.contacts.stop_assuring(host.now, holder);
+            }
+        }
+        let Some((step, change)) = next.filter(|(step, change)| !is_counted_on && self.may_take(host, *step, change))
+        else {
             return Ok(());
         };
         let change = Some(change).filter(|_| self.context.step().is_none_or(|own| own.change != step.change));

@@ -130,6 +130,8 @@ struct Watch {
 #[derive(Default)]
 struct Exchanged {
     given_until: Moment,
+    /// It is about to be removed, and so gets no more.
+    is_leaving: bool,
     /// When a ping last went without one.
     withheld_at: Moment,
     /// The last write that was answered without it.

@@ -150,7 +150,7 @@ fn a_holder_that_is_removed_while_it_runs_misses_no_answered_replan() -> Script 
     let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
     let last = Placement::new(old.placement.spec().handed_over("LOW", "TOP").without("LOW"));
     cluster.retire(TOP, &Retirement::of("LOW", "TOP", old.with_placement(last, &old)), RetirementStep::Seal, false);
-    assert!(cluster.run_until(millis(5000), |it| it.plan_in_force(TOP).placement.is_removed(LOW))?);
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP).is_some())?);
     let ops = replan(&cluster);
     time(&mut cluster, top, ops)?;
     let outcome = cluster.write(low, booking(&cluster, "LOW", "notes"))?;

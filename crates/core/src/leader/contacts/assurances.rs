@@ -95,6 +95,12 @@ impl Contacts {
         has_ended
     }
 
+    /// Gives `holder` no more assurances, and says whether the last has ended.
+    pub fn stop_assuring(&mut self, now: Moment, holder: SiteId) -> bool {
+        self.contact(holder).assurances.is_leaving = true;
+        self.pass_over(now, holder, Tick(0))
+    }
+
     /// What a transaction that came at `moment` may count on from `writer`.
     pub fn assurance_from(&self, writer: SiteId, moment: Moment) -> Option<&Assurance> {
         let (assurance, until) = self.sites.get(&writer)?.assurances.received.as_ref()?;
@@ -112,7 +118,7 @@ impl Contacts {
         let mut late = Vec::from_iter(self.assurances.late.as_ref()?.keys().copied());
         let contact = self.sites.get_mut(&holder)?;
         // A holder gets no stream until it has answered this leader, so it could not reach the floor yet.
-        if contact.round_trip.is_none() || contact.is_silent(now, timeouts.silence) {
+        if contact.round_trip.is_none() || contact.is_silent(now, timeouts.silence) || contact.assurances.is_leaving {
             contact.assurances.withheld_at = now;
             return None;
         }
