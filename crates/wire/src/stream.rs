@@ -260,6 +260,21 @@ pub struct ReseedChunk {
     /// As in a [`Packet`].
     #[cbor(n(5), default)]
     pub schema: ChangeNumber,
+    /// From format 11. The holder logs the deletions that follow from it, and not the roll.
+    #[n(9)]
+    pub roll: Option<Box<Roll>>,
+}
+
+/// All the rows that a writer has in a span at one position. It stands in for deletions that the writer has forgotten.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Roll {
+    #[n(0)]
+    pub span: Span,
+    #[n(1)]
+    pub at: Position,
+    /// They rise.
+    #[n(2)]
+    pub keys: Vec<minicbor::bytes::ByteVec>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -484,6 +499,11 @@ impl ReseedChunk {
                 && promises.late.keys().all(|&fragment| may_be_late(fragment, writer, placement))
         };
         self.items.iter().all(|item| item.is_from(writer, placement))
+            && self.roll.iter().map(|roll| &roll.span).all(|span| {
+                is_writable(&span.start, writer, placement)
+                    && !span.is_empty()
+                    && span.end <= span.fragment().span().end
+            })
             && self.fences.as_deref().is_none_or(are_possible)
             && self.end.iter().all(|end| is_possible(&end.promises))
             && self.end.iter().flat_map(|end| &end.feeds).all(|(.., end)| end.count <= COUNT_MAX)
@@ -558,6 +578,7 @@ mod tests {
             let (position, feeds) =
                 (Position::MIN, vec![(Fragment::SCHEMA, Sequence::Early, FeedEnd { count, ..FeedEnd::default() })]);
             let chunk = ReseedChunk {
+                roll: None,
                 fences: None,
                 stream_id: StreamId(0),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },

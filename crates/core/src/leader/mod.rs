@@ -73,6 +73,8 @@ pub(crate) struct Leader {
     recognition: Recognition,
     /// Those that have been reported for staging too much here.
     oversized_writers: std::cell::RefCell<std::collections::BTreeSet<SiteId>>,
+    /// By writer: the chunk whose roll has been gone through in part, and the next key.
+    half_struck: BTreeMap<SiteId, (tidemark_wire::stream::ReseedProgress, bytes::Bytes)>,
     canvass: Canvass,
     has_logged_conduct: bool,
     sender: Sender,
@@ -139,6 +141,7 @@ impl Leader {
             reporting: Reporting::default(),
             lateness: Lateness::default(),
             outages: Outages::default(),
+            half_struck: BTreeMap::new(),
             canvass: Canvass::default(),
             is_adopting: false,
             has_logged_conduct: false,

@@ -13,9 +13,10 @@ use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
 
 use super::control::change::readiness::has_snapshot_after_fill;
+use super::streams::reseed::{FIRST_ROLL, strike_off};
 use super::{Host, Leader};
-use crate::Output;
 use crate::site::Carrier;
+use crate::{DiskError, Output};
 
 impl Leader {
     pub fn handle_packet(&mut self, host: &mut Host, from: SiteId, mut packet: Packet) {
@@ -75,7 +76,7 @@ impl Leader {
         self.scheduler.note_mark(writer);
     }
 
-    pub fn handle_reseed(&mut self, host: &mut Host, writer: SiteId, mut chunk: ReseedChunk) {
+    pub fn handle_reseed(&mut self, host: &mut Host, writer: SiteId, mut chunk: ReseedChunk) -> Result<(), DiskError> {
         let (placement, inbox, progress) =
             (self.context.placement(), self.pending.frontier.inbox(writer), chunk.progress);
         let follows_on = match progress.chunk.checked_sub(1) {
@@ -93,7 +94,26 @@ impl Leader {
             || progress.chunk > 0 && self.has_no_room_for(writer, Carrier::Reseed(progress.base), &chunk.items)
             || self.lacks_schema(chunk.schema)
         {
-            return;
+            return Ok(());
+        }
+        if let Some(mut roll) = chunk.roll.take().filter(|_| progress.chunk >= FIRST_ROLL) {
+            if let Some((_, next)) =
+                self.half_struck.remove(&writer).filter(|it| it.0 == progress && roll.span.contains(&it.1))
+            {
+                roll.span.start = next;
+            }
+            // The end of a tick has no site's rank, and a version must have one.
+            if !placement.has_committer(roll.at) {
+                roll.at.rank = placement.rank(writer);
+            }
+            let rows_max = 8 * self.context.tuning.sizes.step_versions_max;
+            let (deletions, next) = strike_off(&roll, &*host.replica.view.store, rows_max)?;
+            chunk.items = Vec::from_iter(deletions);
+            // The chunk stays unconfirmed, so it comes again.
+            if let Some(next) = next {
+                self.half_struck.insert(writer, (progress, next));
+                chunk.progress.chunk -= 1;
+            }
         }
         // A version that came before must not come again: a deletion that hid it may since have been collected.
         let unless_had = |item| match item {
@@ -118,6 +138,7 @@ impl Leader {
             // Any grant in the part of its stream that the reseed stands in for will never come.
             self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, writer));
         }
+        Ok(())
     }
 
     /// Whether rows that were written under this change of the schema must wait until it has come. They will be sent again.

@@ -75,7 +75,7 @@ impl Node {
                 self.with_leader(now, |leader, host| leader.handle_schema_message(host, from, message));
             }
             Body::Reseed(chunk) => {
-                self.with_leader(now, |leader, host| leader.handle_reseed(host, from.site, chunk));
+                self.with_leader(now, |leader, host| leader.handle_reseed(host, from.site, chunk)).transpose()?;
             }
         }
         Ok(())

@@ -749,6 +749,7 @@ mod tests {
                 feeds: Vec::new(),
             };
             let chunk = ReseedChunk {
+                roll: None,
                 stream_id: StreamId::new(Tick(1), 1),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: Vec::new(),

@@ -124,6 +124,11 @@ impl Outbox {
             && self.stamp(context, progress.accepted, progress.tenure).is_some_and(|it| Some(it) != progress.stamp)
     }
 
+    /// Whether `holder` lacks records that it has confirmed, if it has the stream only `through` this number.
+    pub fn has_gone_back(&self, holder: SiteId, through: StreamNumber) -> bool {
+        self.holders.get(&holder).is_some_and(|it| through < it.confirmed.min(it.addressed))
+    }
+
     /// A deletion from this position on may yet have to be told to a holder by a reseed.
     pub fn unsettled_from(&self) -> Position {
         let cut_short = self.holders.values().filter_map(|holder| Some(holder.cut_short?.since));

@@ -284,8 +284,10 @@ async fn meet(dialer: &Handshake, listener: &Handshake) -> [anyhow::Result<Wire>
         socket.set_nonblocking(true).unwrap();
         tokio::net::TcpStream::from_std(socket).unwrap()
     });
-    let (called, answered) =
-        tokio::join!(dialer.call(near, Config::example("A-1").node, Purpose::Messages), listener.answer(far));
+    let (called, answered) = tokio::join!(
+        dialer.call(near, Config::example("A-1").node, Purpose::Messages),
+        listener.answer(far, |_, _| async { false })
+    );
     [called, answered.map(|call| call.wire)]
 }
 

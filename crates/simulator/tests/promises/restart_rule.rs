@@ -352,6 +352,29 @@ fn disks_that_come_back_after_their_loss_was_accepted_never_join_and_say_why() -
 }
 
 #[test]
+fn a_holder_that_has_gone_back_gets_again_what_it_had_confirmed() -> Script {
+    for (trimming_ms, has_new_leader) in [(500, false), (20_000, false), (20_000, true)] {
+        let mut cluster = crate::cluster::start()?;
+        let (berths, writer, holders) = (cluster.place("berths", "MIDDLE"), members(MIDDLE)[0], members(LOW));
+        (1..=2).try_for_each(|key| cluster.commit(writer, berths, key).map(drop))?;
+        cluster.run_for(millis(1000))?;
+        holders.iter().try_for_each(|&node| cluster.inject(Fault::BackUp(node)))?;
+        cluster.write(writer, vec![Op::Delete(berths, 1), Op::put(berths, 3)])?;
+        cluster.run_for(millis(trimming_ms))?;
+        cluster.excuse_lost_entries(LOW);
+        put_disks_back(&mut cluster, &holders)?;
+        if has_new_leader {
+            cluster.inject(Fault::HandOver(cluster.roles(MIDDLE)[0]))?;
+        }
+        cluster.run_for(millis(10_000))?;
+        cluster.commit(cluster.roles(MIDDLE)[0], berths, 4)?;
+        cluster.run_for(millis(3000))?;
+        assert_eq!(keys(&cluster.scan(holders[0], berths)), [2, 3, 4], "{trimming_ms} ms, {has_new_leader}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_site_that_has_gone_back_and_used_its_streams_numbers_again_stops_before_a_holder_takes_them() -> Script {
     let (mut cluster, nodes) = start_with_size(1)?;
     let (berths, node) = (cluster.place("berths", "TOP"), nodes[0]);

@@ -14,7 +14,10 @@
 //!
 //! A large update may be on its way at the base. If it has committed, the scan waits until it is installed. If not, its
 //! pieces so far are sent first, and the stream brings the rest.
+//!
+//! A holder that has lost records which it had confirmed is sent all that this site has ever written, and then a [`roll`].
 
+mod roll;
 mod scan;
 mod window;
 
@@ -22,8 +25,10 @@ use tidemark_base::{Fragment, Lane, Position, SiteId};
 use tidemark_wire::message::Body;
 use tidemark_wire::piece::{Manifest, Packer, RowRef, StageId};
 use tidemark_wire::promises::Fence;
-use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
+use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, Roll, StreamNumber, Update, Write};
 
+use self::roll::RollCall;
+pub(in crate::leader) use self::roll::strike_off;
 pub(in crate::leader) use self::scan::{Scan, StepSize};
 pub(in crate::leader) use self::window::Window;
 use super::sender::Recent;
@@ -34,11 +39,14 @@ use crate::replica::Replica;
 use crate::site::SiteState;
 use crate::{DiskError, LogIndex, Output, Term};
 
+/// A holder that has many rows to strike off logs some under the number of the chunk before, and the first chunk would begin anew.
+pub(in crate::leader) const FIRST_ROLL: u64 = 2;
+
 pub(in crate::leader) struct Reseed {
     term: Term,
     holder: SiteId,
-    /// The holder has all that this site committed before this position.
-    since: Position,
+    /// The holder has all that this site committed before this position. That is unknown if it has gone back.
+    since: Option<Position>,
     /// The entry that gives up this site's fences at the holder. The base must come after it.
     barrier: LogIndex,
     /// Absent until the barrier is stored and the holder answers.
@@ -53,6 +61,7 @@ struct Pass {
     base_entry: LogIndex,
     uninstalled: Vec<Position>,
     scan: Scan,
+    roll_call: Option<RollCall>,
     /// The stream has been read up to here.
     followed: StreamNumber,
     /// How much of it has been read since the window last had room.
@@ -68,11 +77,12 @@ struct Pass {
 struct Gathered {
     items: Vec<Item>,
     fences: Option<Vec<Fence>>,
+    roll: Option<Box<Roll>>,
     bytes: usize,
 }
 
 impl Reseed {
-    pub fn new(term: Term, holder: SiteId, since: Position, barrier: LogIndex) -> Self {
+    pub fn new(term: Term, holder: SiteId, since: Option<Position>, barrier: LogIndex) -> Self {
         Self { term, holder, since, barrier, pass: None }
     }
 
@@ -83,7 +93,7 @@ impl Reseed {
     /// A position before which a holder that has `confirmed` this much is known to have everything.
     pub fn complete_before(&self, confirmed: StreamNumber) -> Position {
         let end = self.pass.as_ref().and_then(|pass| pass.end).filter(|&(through, _)| confirmed >= through);
-        end.map_or(self.since, |(_, position)| position)
+        end.map_or(self.since.unwrap_or(Position::MIN), |(_, position)| position)
     }
 
     pub fn note_progress(&mut self, progress: Option<ReseedProgress>) {
@@ -124,7 +134,7 @@ impl Reseed {
 }
 
 impl Pass {
-    fn new(context: &Context, term: Term, holder: SiteId, since: Position, state: &SiteState) -> Self {
+    fn new(context: &Context, term: Term, holder: SiteId, since: Option<Position>, state: &SiteState) -> Self {
         let uninstalled = state.installs.updates().map(|update| update.position);
         let mut pass = Self {
             progress: ReseedProgress { term, base: state.outbox.last, chunk: 0 },
@@ -132,7 +142,8 @@ impl Pass {
             uninstalled: uninstalled
                 .filter(|position| context.placement().is_committer(context.site, *position))
                 .collect(),
-            scan: Scan::new(Some(context.site), since),
+            scan: Scan::new(Some(context.site), since.unwrap_or(Position::MIN)),
+            roll_call: since.is_none().then(RollCall::default),
             followed: state.outbox.last,
             overflow_bytes: 0,
             gathered: Gathered::default(),
@@ -197,7 +208,20 @@ impl Pass {
                 self.add(item, state, chunk_bytes);
             }
         }
-        if self.scan.is_finished() {
+        if let Some(call) = self.roll_call.as_mut().filter(|_| self.scan.is_finished())
+            && let Some(span) = call.rest(&host.replica.view, is_held)
+        {
+            if self.progress.chunk < FIRST_ROLL || !self.gathered.items.is_empty() {
+                self.close_chunk(state, None);
+            }
+            if let Some(call) = self.roll_call.as_mut().filter(|_| self.progress.chunk >= FIRST_ROLL)
+                && let Some(roll) = call.step(&host.replica.view, span, size)?
+            {
+                self.gathered.bytes += roll.keys.iter().map(|key| key.len()).sum::<usize>();
+                self.gathered.roll = Some(Box::new(roll));
+                self.close_chunk(state, None);
+            }
+        } else if self.scan.is_finished() {
             let mut promises = state.frontier.own.concerning(is_held);
             for fence in std::mem::take(&mut promises.fences).iter() {
                 self.gathered.bytes += fence.bytes();
@@ -238,10 +262,10 @@ impl Pass {
     fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
         let stream_id = state.frontier.stream_id.expect("a site that has a stream has a stream id");
         let schema = state.frontier.changes.adopted;
-        let Gathered { items, fences, bytes } = std::mem::take(&mut self.gathered);
+        let Gathered { items, fences, roll, bytes } = std::mem::take(&mut self.gathered);
         self.window.push(
             self.progress,
-            ReseedChunk { stream_id, progress: self.progress, items, end, fences, schema },
+            ReseedChunk { stream_id, progress: self.progress, items, end, fences, schema, roll },
             bytes,
         );
         self.progress.chunk += 1;

@@ -12,7 +12,7 @@ mod recent;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Moment, SiteId, Tick};
+use tidemark_base::{Format, Fragment, Moment, SiteId, Tick};
 use tidemark_wire::message::{Body, Progress};
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
@@ -127,8 +127,16 @@ impl Sender {
         if !self.check_progress(holder, progress, outbox) {
             return;
         }
+        let has_gone_back = outbox.has_gone_back(holder, progress.accepted);
+        let is_void = |it: &Cursor| progress.accepted < it.confirmed || it.gone_back.is_some() != has_gone_back;
+        if self.cursors.get(&holder).is_some_and(is_void) {
+            self.cursors.remove(&holder);
+        }
         let is_new = !self.cursors.contains_key(&holder);
         let cursor = self.cursors.entry(holder).or_insert_with(|| Cursor::new(&self.context, now, holder));
+        if has_gone_back {
+            cursor.gone_back.get_or_insert((now, now)).1 = now;
+        }
         if cursor.note_progress(progress) || is_new {
             cursor.rewind(now, outbox);
         }
@@ -170,9 +178,21 @@ impl Sender {
         for &holder in &self.due {
             let Some(cursor) = self.cursors.get_mut(&holder).filter(|cursor| cursor.reseed.is_none()) else { continue };
             let cut = outbox.holders.get(&holder).and_then(|holder| holder.cut_short);
-            if let Some(cut) = cut.filter(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
+            if let Some((first, last)) = cursor.gone_back {
+                // A leader that has been replaced says the same, but not for long.
+                let is_sure = last.since(first) >= self.context.tuning.timeouts.wait_max;
+                if is_sure && host.replica.state.frontier.changes.course.format >= Format::ELEVEN {
+                    tracing::warn!(
+                        holder = self.context.name(holder),
+                        "a holder has lost updates that it had; reseeding it"
+                    );
+                    cursor.reseed = Some(Reseed::new(self.term, holder, None, barrier));
+                    begun.push(holder);
+                }
+            } else if let Some(cut) = cut.filter(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
                 tracing::warn!(holder = self.context.name(holder), "a holder has fallen off the stream; reseeding it");
-                cursor.reseed = Some(Reseed::new(self.term, holder, cut.since.max(cursor.complete_before), barrier));
+                cursor.reseed =
+                    Some(Reseed::new(self.term, holder, Some(cut.since.max(cursor.complete_before)), barrier));
                 begun.push(holder);
             } else if cursor.sent < cursor.confirmed {
                 cursor.accepted = cursor.accepted.max(cursor.confirmed);
@@ -215,6 +235,10 @@ impl Sender {
             if let Some(reseed) = &mut cursor.reseed {
                 has_more |= reseed.poll(&self.context, host, contacts, &self.recent)?;
                 self.due.insert(holder);
+                continue;
+            }
+            // The stream would go on from after what it has lost.
+            if state.outbox.has_gone_back(holder, cursor.sent) {
                 continue;
             }
             let (addressed, needless) =

@@ -37,6 +37,8 @@ pub(super) struct Cursor {
     pub reseed: Option<Reseed>,
     /// An earlier reseed has brought the holder all that this site committed before this position.
     pub complete_before: Position,
+    /// When it first and last said that it lacks records which it has confirmed, if it has said nothing else.
+    pub gone_back: Option<(Moment, Moment)>,
 }
 
 /// As much of the site's marks as any holder waits for.
@@ -69,6 +71,7 @@ impl Cursor {
             route: Route::new(context, now, holder),
             reseed: None,
             complete_before: Position::MIN,
+            gone_back: None,
         }
     }
 
