@@ -14,12 +14,13 @@ from defaults import cluster, not_staged, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n[copies.slots]\nB = ["A"]\n'
 READ = "SET tidemark.max_lag = 0; SELECT n, sold FROM slots WHERE port = 'B' ORDER BY n LIMIT 5"
+FILL = "INSERT INTO slots SELECT 'B', 10 * n + 1, 0 FROM generate_series(0, 20000) n ON CONFLICT DO NOTHING"
 CHANGE = "DELETE FROM slots WHERE port = 'B' AND n > 1; INSERT INTO slots VALUES ('B', 2, 0); UPDATE slots SET sold = 1 WHERE port = 'B'"
 
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     disk = sites["A"]["nodes"][0]["data_dir"]
     patiently(sites["B"], "CREATE TABLE slots (port text, n integer, sold integer, PRIMARY KEY (port, n))", 90)
-    patiently(sites["B"], "INSERT INTO slots SELECT 'B', 10 * n + 1, 0 FROM generate_series(0, 20000) n ON CONFLICT DO NOTHING", 90)
+    patiently(sites["B"], FILL, 90)
     if len(patiently(sites["A"], READ, 90)[0]) != 2:
         not_staged("A has no rows")
     fault(folder, "kill", "A"), shutil.copytree(disk, f"{folder}/old"), fault(folder, "start", "A")
