@@ -14,7 +14,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Format, Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
+use tidemark_base::{Appointment, Format, Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
@@ -32,6 +32,12 @@ impl Leader {
         match self.recognition.advice().filter(|_| self.recognition.is_waiting()) {
             Some(advice) => self.driver.refused = Some((wish.number(), advice)),
             None => self.driver.ask(now, wish),
+        }
+    }
+
+    pub fn appoint(&mut self, appointment: &Appointment) {
+        if self.format() >= Format::ELEVEN && appointment.applies_to(&self.context.base_plan.settings.admin_sites) {
+            self.pending.record(Event::Appoint(Box::new(appointment.clone())));
         }
     }
 
@@ -105,7 +111,17 @@ impl Leader {
         let next = self.next_step().cloned();
         self.clocks.early.upstream.is_removing =
             next.as_ref().is_some_and(|(step, change)| step.serial == 0 && change.new.placement.loss.is_some());
-        let Some((step, change)) = next.filter(|(step, change)| self.may_take(host, *step, change)) else {
+        // No write waits for a site that has been removed, and one that is taken for lost may be running.
+        let (placement, mut is_counted_on) = (self.context.placement(), false);
+        if let Some((_, change)) = next.as_ref().filter(|_| self.clocks.early.upstream.is_removing) {
+            let is_removed =
+                |&it: &SiteId| change.new.placement.sites.iter().all(|(name, _)| name != placement.site_name(it));
+            for holder in placement.audience(self.context.site).into_iter().filter(is_removed) {
+                is_counted_on |= !self.contacts.stop_assuring(host.now, holder);
+            }
+        }
+        let Some((step, change)) = next.filter(|(step, change)| !is_counted_on && self.may_take(host, *step, change))
+        else {
             return Ok(());
         };
         let change = Some(change).filter(|_| self.context.step().is_none_or(|own| own.change != step.change));

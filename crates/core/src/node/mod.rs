@@ -102,7 +102,7 @@ impl Node {
             storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
             survey: LinkSurvey::new(context.clone(), setup.node),
-            detours: Detours::new(context.clone(), setup.node),
+            detours: Detours::new(context.clone(), setup.node, setup.formats.newest),
             comparison: Comparison::new(setup.seed),
             context,
             time,
@@ -142,6 +142,7 @@ impl Node {
             }
             Input::Upgrade(format) if format <= self.format() || format > self.formats.newest => {}
             Input::Upgrade(format) => self.leader.iter_mut().for_each(|it| it.begin_upgrade(now, format)),
+            Input::Appoint(appointment) => self.leader.iter_mut().for_each(|it| it.appoint(&appointment)),
             Input::Retire(request) => {
                 self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Retirement(request.clone())))
             }
@@ -229,7 +230,7 @@ impl Node {
         self.check_store(published.map(drop))?;
         self.check_log()?;
         outputs.append(&mut self.outbox);
-        self.detours.copy(outputs, first_output);
+        self.detours.copy(outputs, first_output, self.format());
         self.name_format_on_detours(&mut outputs[first_output..]);
         Ok(())
     }
@@ -304,6 +305,11 @@ impl Node {
             Some(_) => crate::Leadership::Elsewhere,
             None => crate::Leadership::Unknown,
         }
+    }
+
+    /// Whether `peer` is of this site, and the process that was last admitted under its name answers.
+    pub fn reaches_seat_holder(&self, now: Moment, peer: NodeId) -> bool {
+        peer.site == self.id.site && self.consensus.reaches_seat_holder(now, peer.member)
     }
 
     pub fn status(&self, now: Moment) -> Status {
@@ -417,10 +423,16 @@ impl Node {
                 }
                 self.observe(now, id, event);
             }
+            let has_appointment = events.iter().any(|event| matches!(event, Event::Appoint(_)));
             let record = self.replica.apply(id, events, &mut batch);
             self.check_format()?;
             if let Some(leader) = &mut self.leader {
                 leader.note_applied(&self.replica.state, record);
+                // Its parts go by the settings with which it took office.
+                if has_appointment {
+                    self.consensus.step_down(now);
+                    self.resign_if_deposed(now);
+                }
             }
             // A batch removes rows only after it has written all of its own.
             if self.follow_context(now) || !batch.dropped.is_empty() {
