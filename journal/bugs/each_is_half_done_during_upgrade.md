@@ -8,7 +8,7 @@
 
 **Fix.** The tool first sends each part to every node of its site in a READ ONLY block, and stops at any `0A000`. A node judges the statement, and then
 refuses to write. A first try had no effect, since the executor gave `25006` by the statement's first word, before the verdict. A rehearsal with
-ROLLBACK would do the work twice, and draw from sequences. A site that gives no verdict [stays open](each_is_refused_when_resumed_after_upgrade.md).
+ROLLBACK would do the work twice, and draw from sequences. A site that gives no verdict [needed more](each_is_refused_when_resumed_after_upgrade.md).
 
 **Cost.** One more connection to each node, and up to 5 s if a node is silent.
 

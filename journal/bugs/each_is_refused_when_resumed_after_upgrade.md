@@ -6,9 +6,13 @@
 
 **Cause.** The parts do not wait for a site that fails, and the earlier release accepts statements that this one refuses.
 
-**Fix.** None yet. Demanding every site's verdict would stop plain runs beside a port that is away, and would not help a run that began before any
-node was upgraded. Running the refused part could give the wrong rows that the refusal prevents.
+**Fix.** The run begins beside a silent site only if a node of this release has accepted the statement for the same role. Demanding every site's
+verdict would stop plain runs beside a port that is away.
 
-**Cost.** None.
+One case has no fix: every site answers, all run the earlier release, and a part then fails and is resumed after the upgrade. No node could have given the
+later verdict in time, and running the refused part could give the wrong rows that the refusal prevents. The changelog says to finish runs first.
 
-**Test.** `tests/defects/tools/each_is_refused_when_resumed_after_upgrade.py`, which is expected to fail. A search path stands in for the two releases.
+**Cost.** The new program refuses a run beside a port that is away until one node has been upgraded. Each node is asked twice, since an exact read may not be
+answered while a site is away.
+
+**Test.** `tests/defects/tools/each_is_refused_when_resumed_after_upgrade.py`. A search path stands in for the two releases.

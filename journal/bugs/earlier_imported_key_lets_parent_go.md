@@ -6,15 +6,17 @@
 
 **Cause.** [The fix](imported_foreign_key_lets_parents_go.md) adds crossings when a key is made. The keys that are stored already lack them.
 
-**Fix.** Only for the restore of a folder. That now looks in every backup's rows for the owners that refer to each other, as it did for a4fe59d's.
-A cluster that is upgraded in place, or restored from a continuous backup, has no fix yet.
+**Fix.** A key now says whether its crossings are known to be complete. If they are not, each site surveys its own children on one snapshot, and tells all
+sites in a note whose parents they refer to. A DELETE goes by those notes, and the clean-up of the schema then moves them into the catalog.
+The restore of a folder finds the same from the backup's rows.
 
-The catalog does not say whether a key was taken on trust, and the parent's site does not hold the children. To distrust every
-older key would give `55T03` to each port that deletes its own parent, in clusters that never imported anything; [that was a
-bug](port_cannot_delete_own_parent_after_import.md) even for imports alone. A fix needs each site to look through its own children at the upgrade, and
-to report the crossings that it finds. Until then, drop the key and add it again `NOT VALID`.
+To distrust every older key would give `55T03` to each port that deletes its own parent, in clusters that never imported anything; [that was a
+bug](port_cannot_delete_own_parent_after_import.md) even for imports alone. A validation would not do, since its rule sees only one row. A survey
+page by page would miss a row whose key moves.
 
-**Cost.** A restore reads the tables of each key that may cross once more. If the key does not name the parent's owner, it keeps a hash for each parent.
+**Cost.** A note can be written only in format 11. Until then a DELETE finds such children only if its site has a real copy of them. From then on it gets `55T03` while a
+note is missing: for about a second, since nodes survey beforehand, or for as long as a port is away. A child whose parent its site cannot find counts as a
+reference to every owner that the site does not hold. Each node reads the children once at each start, until the upgrade.
 
-**Test.** `tests/defects/sql/earlier_imported_key_lets_parent_go.py`, which is expected to fail, and
+**Test.** `tests/defects/sql/earlier_imported_key_lets_parent_go.py`, `tests/defects/sql/surveyed_key_stops_plain_deletes.py` and
 `tests/defects/backups/restore_keeps_hole_of_imported_key.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** `key` is decoded from the stored key, in which equal values are the same bytes.
 
-**Fix.** The column's length or scale is applied to it, from format 11 on. A type that has neither [stays open](feed_key_loses_units_of_interval.md).
+**Fix.** The column's length or scale is applied to it, from format 11 on. A type that has neither [needed more](feed_key_loses_units_of_interval.md).
 Taking `key` from the row would not do, since a delete has no row.
 
 **Cost.** A consumer that has kept such keys as texts must read its table afresh after the upgrade.

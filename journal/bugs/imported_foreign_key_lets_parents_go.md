@@ -11,6 +11,6 @@ copy.
 **Fix.** Each owner that may have such unchecked rows crosses to every owner of the parent. A restore is exempt, since its backup lists the crossings.
 
 **Cost.** Such a DELETE gets `55T03` without copies of the children, even if no child is at another owner. An import [looks in its file](port_cannot_delete_own_parent_after_import.md)
-for that. A key that an earlier release made [keeps its hole](earlier_imported_key_lets_parent_go.md) until it is added again.
+for that. A key that an earlier release made [is surveyed](earlier_imported_key_lets_parent_go.md) at the upgrade.
 
 **Test.** `tests/defects/sql/imported_foreign_key_lets_parents_go.py`.

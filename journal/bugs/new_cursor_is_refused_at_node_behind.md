@@ -6,8 +6,15 @@
 
 **Cause.** A cursor names its history by a digest, which does not say which of two is the later. Every other history was taken for an earlier one, after TRUNCATE too.
 
-**Open.** A fix was undone. It refused at once only if a change at this node followed the cursor. Otherwise the node caught up, and gave no rows if it was stalled.
-That [hid the end of an earlier history](old_cursor_is_taken_at_cut_off_holder.md), which is worse than a needless new start.
-The cursor's position alone would not do: it is that of the last change, which may be from before the ALTER. [A new table's cursor](new_tables_cursor_is_refused_at_node_behind.md) has none.
+**Fix.** From format 11 on, a history begins with a number from the counter of tables' serials, and its cursors have that number. A node whose counter
+has reached it refuses another history at once. Any other catches up first, and gives no rows while it is stalled. A cursor also has ten bits of the time
+of its cluster's restore, so that the serials of another cluster do not pass for later ones.
 
-**Test.** `tests/defects/core/new_cursor_is_refused_at_node_behind.py`, which is expected to fail.
+A first fix had no such number, and took every stalled node to be perhaps behind. It [hid the end of an earlier history](old_cursor_is_taken_at_cut_off_holder.md),
+and was undone. The cursor's position would not do: it is that of the last change, which may be from before the ALTER. The position of the table's entry
+would change a cursor's text at each GRANT.
+
+**Cost.** Such a cursor keeps its 64 characters, but has only 35 bits of the digest. A history that begins with a port's loss or with the upgrade takes no serial, so a
+node that has yet to hear of those still refuses its cursors.
+
+**Test.** `tests/defects/core/new_cursor_is_refused_at_node_behind.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone: a cursor of another history is refused at once.
 
-**Cost.** The needless refusal is back.
+**Cost.** The needless refusal was back, until cursors told which history is the later.
 
 **Test.** `tests/defects/core/old_cursor_is_taken_at_cut_off_holder.py`.

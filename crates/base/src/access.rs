@@ -116,6 +116,10 @@ pub trait Access {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
 
+    /// Follows a write of a `key` that stands for several spellings, with how its row spelt it before and after that write.
+    /// The feed then gives a delete the spelling from before the transaction, and marks an [`Operation::Respell`].
+    fn spell_key(&mut self, _key: Bytes, _old: Option<Bytes>, _new: Option<Bytes>) {}
+
     /// That of the writes so far, if they will leave receipts.
     fn provenance(&self) -> Option<Provenance> {
         None
@@ -230,10 +234,10 @@ pub trait Access {
         false
     }
 
-    /// Whether no node can have shown the change with this `number`, which is beyond what the run sees of `fragment`'s feed.
-    /// The run may have to wait for that, but keeps its position.
-    fn is_beyond_feed(&mut self, _fragment: Fragment, _number: u64) -> Result<bool, Stop> {
-        Ok(false)
+    /// Whether no node can have shown a place that is beyond what the run sees of `fragment`'s feed: the change with this `number`,
+    /// or with none, a place under a later schema. The run may have to wait for that, but keeps its position.
+    fn is_beyond_feed(&mut self, _fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
+        Ok(number.is_none())
     }
 
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
@@ -448,6 +452,9 @@ pub enum Operation {
     Update,
     #[n(2)]
     Delete,
+    /// An update after which the row [spells its key](Access::spell_key) otherwise. From format 11 on.
+    #[n(3)]
+    Respell,
 }
 
 impl Operation {
@@ -456,7 +463,8 @@ impl Operation {
 
     /// Its index in [`Self::FEED_ORDER`].
     pub fn place_in_feed(self) -> usize {
-        Self::FEED_ORDER.iter().take_while(|&&earlier| earlier != self).count()
+        let kind = if self == Self::Respell { Self::Update } else { self };
+        Self::FEED_ORDER.iter().take_while(|&&earlier| earlier != kind).count()
     }
 }
 
@@ -467,7 +475,7 @@ pub struct Change {
     pub position: Position,
     pub operation: Operation,
     pub key: Bytes,
-    /// Empty for a delete.
+    /// For a delete, the [spelling of its key](Access::spell_key), or nothing.
     pub value: Bytes,
 }
 

@@ -43,6 +43,8 @@ impl Fragment {
 
     /// With a layout, the serial of that layout's [receipts](Self::receipts).
     const RECEIPTS: u32 = 1 << 16;
+    /// Follows the author in the key of such a [note](Self::unawaited_note_key). Others begin with a word.
+    const UNAWAITED: u8 = 0;
 
     /// Where the SQL layer keeps its catalog. Every node has it in memory, so reading it is cheap.
     pub const SCHEMA: Self = Self { table: TableId { layout: LayoutId::SCHEMA, serial: 0 }, owner: OwnerId(0) };
@@ -56,6 +58,20 @@ impl Fragment {
 
     pub fn note_key(author: SiteId, rest: &[u8]) -> Bytes {
         Self::NOTES.key(&[&author.0.to_be_bytes(), rest].concat())
+    }
+
+    /// For a note whose writer does not wait until the other sites have it.
+    pub fn unawaited_note_key(author: SiteId, rest: &[u8]) -> Bytes {
+        Self::note_key(author, &[&[Self::UNAWAITED], rest].concat())
+    }
+
+    pub fn is_unawaited_note(key: &[u8]) -> bool {
+        Self::of(key) == Self::NOTES && key.get(Self::BYTES + size_of::<SiteId>()) == Some(&Self::UNAWAITED)
+    }
+
+    /// Whether `key` is of the schema, and is no mere [unawaited note](Self::unawaited_note_key), which may be read out of date.
+    pub fn may_concern_any_run(key: &[u8]) -> bool {
+        Self::of(key).is_schema() && !Self::is_unawaited_note(key)
     }
 
     /// Where a site, named as an owner, remembers request ids.

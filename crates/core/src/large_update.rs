@@ -95,7 +95,7 @@ impl LargeUpdate {
         let section @ Section { value_parts, block, .. } = &self.sections[index];
         let rest = (1..block.row_count()).map(|row| section.write(row));
         let RowRef { key, operation, number, value } = block.row(0);
-        // Only a faulty peer would send a deletion with a value.
+        // Only a faulty peer would send a deletion with a long value.
         if value_parts.iter().map(Bytes::len).sum::<usize>() <= joined_bytes_max || operation == Operation::Delete {
             return (std::iter::once(section.write(0)).chain(rest).collect(), None);
         }

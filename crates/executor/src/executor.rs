@@ -59,7 +59,7 @@ impl SqlExecutor {
         if let [call] = &program.calls[..]
             && let Input::Reservation(demands) = &call.input
         {
-            let reserved = Error::apart(demands.iter().map(|demand| demand.reserve(access)).collect())?;
+            let reserved = Error::apart(demands.iter().map(|demand| demand.reserve_and_tell(access)).collect())?;
             return Ok(Report::new(Vec::new(), reserved.map_or_else(End::Failed, End::Reserved)));
         }
         if let [Call { input: Input::Claim(claim), .. }] = &program.calls[..] {

@@ -237,6 +237,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.writable_at(&key)?.delete(key))
     }
 
+    fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
+        self.inner.spell_key(key, old, new);
+    }
+
     fn scratch(&mut self) -> &mut Scratch {
         self.inner.scratch()
     }
@@ -310,7 +314,7 @@ impl Access for Guard<'_> {
         self.inner.has_reached(position)
     }
 
-    fn is_beyond_feed(&mut self, fragment: Fragment, number: u64) -> Result<bool, Stop> {
+    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
         in_storage(|| self.inner.is_beyond_feed(fragment, number))
     }
 

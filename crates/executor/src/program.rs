@@ -166,6 +166,12 @@ pub enum Input {
     /// this call always fails.
     #[n(8)]
     FailedCompilation,
+    /// Tells every site what surveys have found, instead of a statement. Only the node itself makes such a call, from format 11 on.
+    #[n(12)]
+    Findings(#[n(0)] Vec<(tidemark_sql::Survey, Vec<tidemark_base::OwnerId>)>),
+    /// Likewise, tells every site of this one's counters of sequences.
+    #[n(13)]
+    Counters,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -465,6 +471,8 @@ impl Call {
                 Input::Validation(_)
                 | Input::Reservation(_)
                 | Input::CleanUp
+                | Input::Counters
+                | Input::Findings(_)
                 | Input::Claim(_)
                 | Input::Advance(_)
                 | Input::Compilation

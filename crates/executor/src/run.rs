@@ -273,6 +273,10 @@ impl Run<'_> {
                 let notices = Vec::from_iter((!counters.advance(access)?).then_some(warning));
                 Ok(tidemark_sql::Answer { notices, ..empty_answer() })
             }
+            Input::Findings(all) => {
+                all.iter().try_for_each(|(it, found)| it.tell(found, access)).map(|()| empty_answer())
+            }
+            Input::Counters => tidemark_sql::tell_counters(access).map(|()| empty_answer()),
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }

@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 use crate::accounts::Account;
 use crate::connection::run_session;
+use crate::counter_teller::tell_of_counters;
 use crate::index_builder::build_indexes;
 use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
@@ -31,6 +32,7 @@ use crate::registry::{Caller, Full, Registration};
 use crate::schema_cleanup::clean_up_schema;
 use crate::settings::{Settings, prefers_leader};
 use crate::shared::Front;
+use crate::surveyor::survey_foreign_keys;
 use crate::tally::LoginOutcome;
 use crate::unauthenticated::{ConnectionLimiter, LogThrottle, Metered, Origin, PendingConnection};
 use crate::validation_lease::end_abandoned_validations;
@@ -66,6 +68,8 @@ pub async fn serve(
     let mut background = JoinSet::new();
     background.spawn(build_indexes(front.backend.clone()));
     background.spawn(clean_up_schema(front.backend.clone()));
+    background.spawn(survey_foreign_keys(front.backend.clone()));
+    background.spawn(tell_of_counters(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
     background.spawn(close_sessions_while_not_serving(front.clone()));
     background.spawn(stop_dropped_roles(front.clone()));

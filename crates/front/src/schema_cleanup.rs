@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_executor::{Call, Input, Program, Statement};
-use tidemark_sql::garbage;
+use tidemark_sql::awaiting_cleanup;
 use tokio::time::sleep;
 
 use crate::Backend;
@@ -20,7 +20,7 @@ pub async fn clean_up_schema(backend: Arc<dyn Backend>) {
     let mut wait = Duration::ZERO;
     loop {
         sleep(LOOK_INTERVAL).await;
-        let found = backend.list(garbage);
+        let found = backend.list(awaiting_cleanup);
         let view = backend.view().filter(|view| !found.is_empty() && view.plan().may_administer(view.site()));
         let Some(rank) = view.map(|view| view.plan().placement.rank(view.site())) else {
             wait = Duration::ZERO;
@@ -28,7 +28,7 @@ pub async fn clean_up_schema(backend: Arc<dyn Backend>) {
         };
         wait = (2 * wait).max(LOOK_INTERVAL * (1 + u32::from(rank.0))).min(WAIT_MAX);
         sleep(wait.mul_f64(rand::random_range(1.0..1.5))).await;
-        if backend.list(garbage).contains(&found[0]) {
+        if backend.list(awaiting_cleanup).contains(&found[0]) {
             backend.run(&Program::of(Call::new(Statement::plain(""), Input::CleanUp))).await;
         }
     }

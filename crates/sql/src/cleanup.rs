@@ -3,11 +3,19 @@
 //! A site may still read at positions before a drop, and the end of a validation is not even fenced. So a dropped
 //! index is only *retired*: no statement sees it, but writes keep its entries right. And the rows of anything dropped are only
 //! listed as garbage. A later transaction, which follows every site's use of the older schema, removes both.
+//! It also puts in the catalog what the [surveys](crate::survey) of foreign keys have found.
 
 use tidemark_base::{Access, SchemaBarrier, TableId, encoding};
 
 use crate::catalog::{self, Catalog, GARBAGE};
 use crate::error::Result;
+use crate::plan::Reference;
+use crate::survey::completed_keys;
+
+/// The tables and indexes that [`clean_up`] would remove or change.
+pub fn awaiting_cleanup(access: &mut dyn Access) -> Result<Vec<TableId>> {
+    Ok(garbage(access)?.into_iter().chain(completed_keys(access)?.iter().map(|it| it.child.id)).collect())
+}
 
 /// The tables and indexes that [`clean_up`] would remove.
 pub fn garbage(access: &mut dyn Access) -> Result<Vec<TableId>> {
@@ -29,6 +37,11 @@ fn remove_garbage(access: &mut dyn Access) -> Result {
     let catalog = &mut Catalog::new(access);
     for table in catalog.tables()?.into_iter().filter(|table| !table.retired_indexes.is_empty()) {
         catalog.put_table(catalog::Table { retired_indexes: Vec::new(), ..(*table).clone() })?;
+    }
+    for Reference { key, child, .. } in completed_keys(catalog.access)? {
+        catalog.change_table(&child.name, |table| {
+            table.foreign_keys.iter_mut().filter(|it| it.name == key.name).for_each(|it| it.clone_from(&key));
+        })?;
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ mod aside;
 mod errands;
 mod last_values;
 mod later;
+mod told;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +32,8 @@ pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
 pub use self::last_values::LastValues;
 pub use self::later::LaterDraws;
+pub(crate) use self::told::others_counters;
+pub use self::told::{tell_counters, untold_counters};
 use crate::activity::{Errand, ErrandsDone};
 use crate::advisory::LockCall;
 use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};
@@ -363,6 +366,12 @@ impl Demand {
     /// How many values its sequence has, at all sites.
     pub fn capacity(&self) -> u64 {
         self.sequence.max.abs_diff(self.sequence.min) / self.sequence.increment.unsigned_abs()
+    }
+
+    /// [Reserves](Self::reserve) in a transaction that does nothing else, and lets the other sites know.
+    pub fn reserve_and_tell(&self, access: &mut dyn Access) -> Result<Reserved> {
+        let reserved = self.reserve(access)?;
+        told::tell_ahead(&self.sequence, access).map(|()| reserved)
     }
 
     /// Moves this site's counter past the values that it returns.

@@ -6,10 +6,15 @@ use ring::digest;
 use tidemark_base::{Format, Fragment, Placement, Position, encoding};
 use tidemark_value::{Modifier, Type};
 
-use crate::catalog::Table;
+use crate::catalog::{HistoryStart, Table};
+use crate::spelling;
 
 /// Of a cursor's text.
 const LENGTH: usize = 64;
+/// Begins a history that is written in base 32, with its start.
+const HAS_START: char = 's';
+/// Of the digest in such a one.
+const DIGEST_BITS: u32 = 35;
 
 /// Within one history, the texts sort as the changes do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,24 +29,55 @@ pub struct FeedCursor {
 
 /// One owner's feed of one table, until the table is truncated, its keys are spelt otherwise, or a site that could write those rows is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct History(u64);
+pub struct History {
+    /// None if it began before format 11, or with a restore of a continuous backup.
+    pub start: Option<HistoryStart>,
+    digest: u64,
+}
 
 impl History {
     pub fn of(table: &Table, fragment: Fragment, placement: &Placement, format: Format) -> Self {
         let floor = table.floor(fragment, placement);
-        let history = Self::digest((table.made_by, table.rows_since, table.oid_serial(), fragment.owner.0, floor));
-        padded_keys(table, format)
-            .fold(history, |history, (at, width)| Self::of_bytes(&encoding::encode(&(history.0, at as u64, width))))
+        let plain = Self::digest((table.made_by, table.rows_since, table.oid_serial(), fragment.owner.0, floor));
+        let spelt = spelling::is_kept_in(table, || format).then_some((0, 0));
+        let digest = padded_keys(table, format)
+            .chain(spelt)
+            .fold(plain, |digest, (at, width)| digest_of(&encoding::encode(&(digest, at as u64, width))));
+        let start = table.history_start;
+        Self { start, digest: if start.is_some() { digest >> (64 - DIGEST_BITS) } else { digest } }
     }
 
-    fn digest(parts: (Option<u64>, Option<i64>, u32, u16, u64)) -> Self {
-        Self::of_bytes(&encoding::encode(&parts))
+    fn digest(parts: (Option<u64>, Option<i64>, u32, u16, u64)) -> u64 {
+        digest_of(&encoding::encode(&parts))
     }
 
-    fn of_bytes(bytes: &[u8]) -> Self {
-        let digest = digest::digest(&digest::SHA256, bytes);
-        Self(u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes")))
+    fn parse(text: &str) -> Option<Self> {
+        let Some(digits) = text.strip_prefix(HAS_START) else {
+            return Some(Self { start: None, digest: u64::from_str_radix(text, 16).ok()? });
+        };
+        let number = |range| u64::from_str_radix(digits.get::<std::ops::Range<usize>>(range)?, 32).ok();
+        let start = HistoryStart { serial: number(0..6)? as u32, cluster: number(6..8)? as u16 };
+        Some(Self { start: Some(start), digest: number(8..digits.len())? })
     }
+}
+
+/// Always 16 characters.
+impl fmt::Display for History {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(HistoryStart { serial, cluster }) = self.start else {
+            return write!(formatter, "{:016x}", self.digest);
+        };
+        let digits = |(number, count): (u64, u32)| {
+            (0..count).rev().filter_map(move |at| char::from_digit((number >> (5 * at)) as u32 % 32, 32))
+        };
+        let parts = [(serial.into(), 6), (cluster.into(), 2), (self.digest, DIGEST_BITS / 5)];
+        write!(formatter, "{HAS_START}{}", String::from_iter(parts.into_iter().flat_map(digits)))
+    }
+}
+
+fn digest_of(bytes: &[u8]) -> u64 {
+    let digest = digest::digest(&digest::SHA256, bytes);
+    u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
 }
 
 /// The key's columns that a feed pads with spaces or zeros, which a stored key lacks, each with its length or scale. All nodes
@@ -60,14 +96,14 @@ pub fn padded_keys(table: &Table, format: Format) -> impl Iterator<Item = (usize
 impl FeedCursor {
     pub fn parse(text: &str) -> Option<Self> {
         let mut parts = Some(text).filter(|text| text.len() == LENGTH)?.splitn(3, ':');
-        let mut number = || u64::from_str_radix(parts.next()?, 16).ok();
-        Some(Self { history: History(number()?), seq: number()?, position: parts.next()?.parse().ok()? })
+        let (history, seq) = (History::parse(parts.next()?)?, u64::from_str_radix(parts.next()?, 16).ok()?);
+        Some(Self { history, seq, position: parts.next()?.parse().ok()? })
     }
 }
 
 impl fmt::Display for FeedCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}:{:016x}:{}", self.history.0, self.seq, self.position)
+        write!(formatter, "{}:{:016x}:{}", self.history, self.seq, self.position)
     }
 }
 
@@ -77,12 +113,21 @@ mod tests {
 
     #[test]
     fn a_stored_cursor_keeps_its_meaning() {
-        let history = History::digest((Some(1), Some(2), 3, 4, 5));
+        let history = History { start: None, digest: History::digest((Some(1), Some(2), 3, 4, 5)) };
         let (cursor, text) = (
             FeedCursor { history, seq: 26, position: Position::MIN },
             "88f1a02e4d223d69:000000000000001a:0000000000000000-0000-00000000",
         );
         assert_eq!((cursor.to_string().as_str(), FeedCursor::parse(text)), (text, Some(cursor)));
         assert!((0..LENGTH).all(|length| FeedCursor::parse(&text[..length]).is_none()));
+    }
+
+    #[test]
+    fn a_history_keeps_its_start() {
+        let history = History { start: Some(HistoryStart { serial: (1 << 30) - 1, cluster: 33 }), digest: 10 };
+        assert_eq!(
+            (history.to_string().as_str(), History::parse("svvvvvv11000000a")),
+            ("svvvvvv11000000a", Some(history))
+        );
     }
 }

@@ -37,21 +37,26 @@ mod run;
 mod sampling;
 mod scope;
 pub mod setting;
+mod spelling;
 mod spool;
 mod stack;
 pub mod statistics;
+mod survey;
 mod syntax;
 mod system;
 mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced};
-pub use cleanup::{clean_up, garbage};
+pub use cleanup::{awaiting_cleanup, clean_up, garbage};
 pub use command::{
     Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
 };
 pub use compile::spend_on_statement;
-pub use drawing::{CountersSeen, Demand, Draws, LastValues, LaterDraws, Reserved, SetCounters, Shortfall, Supply};
+pub use drawing::{
+    CountersSeen, Demand, Draws, LastValues, LaterDraws, Reserved, SetCounters, Shortfall, Supply, tell_counters,
+    untold_counters,
+};
 pub use dump::requests::{request_keys, request_of_key};
 pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, listed_columns, qualified_name};
 pub use engine::{Caller, Engine};
@@ -62,6 +67,7 @@ pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use run::take_changed_rows;
 pub use sampling::Guesses;
 pub use spool::Spool;
+pub use survey::Survey;
 pub use syntax::request_id::request_id_in;
 pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, split, split_paying};
 pub use system::DATABASE_NAME;

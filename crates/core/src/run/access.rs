@@ -125,6 +125,10 @@ impl Access for Run<'_> {
         self.write(key, None).map(drop)
     }
 
+    fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
+        self.writes.spell_key(key, old, new);
+    }
+
     fn provenance(&self) -> Option<Provenance> {
         self.own_provenance()
     }
@@ -272,7 +276,7 @@ impl Access for Run<'_> {
         position <= self.at
     }
 
-    fn is_beyond_feed(&mut self, fragment: Fragment, number: u64) -> Result<bool, Stop> {
+    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
         self.look_beyond_feed(fragment, number)
     }
 

@@ -112,7 +112,7 @@ impl Rewritten {
                 for update in event.updates() {
                     if update.manifest.is_some()
                         || self.keys.len() + update.writes.len() > KEYS_MAX
-                        || update.writes.iter().any(|write| Fragment::of(&write.key).is_schema())
+                        || update.writes.iter().any(|write| Fragment::may_concern_any_run(&write.key))
                     {
                         return self.forget_through(index);
                     }

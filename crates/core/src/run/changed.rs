@@ -81,7 +81,7 @@ impl Changed {
             let is_sweeping = present.tick > self.wanted_until
                 || self.keys.len() + update.writes.len() > KEYS_MAX
                 || update.manifest.is_some()
-                || update.writes.iter().any(|write| Fragment::of(&write.key).is_schema());
+                || update.writes.iter().any(|write| Fragment::may_concern_any_run(&write.key));
             if is_sweeping {
                 self.forget_through(self.ceiling);
                 continue;

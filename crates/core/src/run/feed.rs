@@ -45,10 +45,10 @@ impl Run<'_> {
     }
 
     /// Goes by a second run at the newest position, so that neither this one's age nor the other copies that it reads matter.
-    pub(super) fn look_beyond_feed(&mut self, fragment: Fragment, number: u64) -> Result<bool, Stop> {
+    pub(super) fn look_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
         let Some(asked_at) = self.asked_at else {
             let is_only_author = self.rows.placement.authors(fragment.owner) == [self.view.site()];
-            return Ok(self.discipline != Discipline::Snapshot && is_only_author);
+            return Ok(number.is_none() || self.discipline != Discipline::Snapshot && is_only_author);
         };
         let (view, changes) = (self.view, &self.frontier.changes);
         let mut newest = Run::on_snapshot(view, self.now, view.position(), self.workload, self.budget);
@@ -60,13 +60,17 @@ impl Run<'_> {
                 end => break end?,
             }
         };
-        let has_number = end.is_some_and(|(last, _)| number <= last);
+        let has_number = number.zip(end).is_some_and(|(number, (last, _))| number <= last);
         if has_number || newest.at > self.at && changes.in_force_at(newest.at) != changes.in_force_at(self.at) {
             return Ok(false);
         }
         let newest_shown = Position::end_of(view.time.at(asked_at) + TIME_SLACK);
         if newest.at >= newest_shown && !changes.lacks(newest_shown) {
             return Ok(true);
+        }
+        // A cursor is judged again once the node has caught up. A number would then be taken for a true one.
+        if number.is_none() && view.has_stalled(self.now, newest.at) {
+            return Ok(false);
         }
         let time = view.time.at(self.now);
         let behind = Refusal::Behind { owner: None, site: view.site(), lag: time.since(newest.at.tick) };

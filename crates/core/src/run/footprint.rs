@@ -300,6 +300,8 @@ pub(crate) struct WriteSet {
     bytes: usize,
     index_entries: usize,
     index_bytes: usize,
+    /// Whether any row may have a former spelling.
+    has_spellings: bool,
     /// See [`tidemark_base::Access::allow_restored_row`].
     pub is_restoring: bool,
     /// The run's memory, which lasts as long as its writes do.
@@ -502,8 +504,10 @@ impl WriteSet {
     }
 
     pub(super) fn insert(&mut self, key: Bytes, before: Option<u64>, number: u64, value: Option<Bytes>) {
+        let former_spelling = self.has_spellings.then(|| self.rows.get(&key)?.former_spelling.clone()).flatten();
         // Deleting a row that nobody else ever saw changes nothing.
-        let pending = (before.is_some() || value.is_some()).then_some(Pending { before, number, value });
+        let pending =
+            (before.is_some() || value.is_some()).then_some(Pending { before, number, value, former_spelling });
         let Some(step) = self.revocable.as_ref().and_then(|revocable| revocable.step) else {
             self.replace(key, pending);
             return;
@@ -516,10 +520,21 @@ impl WriteSet {
         }
     }
 
+    /// See [`tidemark_base::Access::spell_key`]. It is undone with the write that it follows.
+    pub(super) fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
+        let Some(mut pending) = self.rows.get(&key).filter(|it| it.before.is_some()).cloned() else { return };
+        let former = pending.former_spelling.or(old.map(Box::new));
+        pending.former_spelling = former.filter(|former| Some(&**former) != new.as_ref());
+        self.has_spellings = true;
+        self.replace(key, Some(pending));
+    }
+
     #[inline]
     fn replace(&mut self, key: Bytes, pending: Option<Pending>) -> Option<Pending> {
         let (key_bytes, is_entry, rows_before) = (key.len(), is_index_entry(&key), self.len());
-        let size = |pending: &Pending| key_bytes + pending.value.as_ref().map_or(0, Bytes::len);
+        let size = |pending: &Pending| {
+            key_bytes + pending.value.as_ref().or(pending.former_spelling.as_deref()).map_or(0, Bytes::len)
+        };
         let bytes_before = self.bytes;
         if let Some(shelved) = self.shelves.iter_mut().take_while(|_| is_entry).find_map(|shelf| shelf.take(&key)) {
             (self.shelved_entries, self.shelved_bytes) =
@@ -573,10 +588,12 @@ impl Pending {
     fn into_write(self, key: Bytes) -> Write {
         let operation = match (self.before, &self.value) {
             (None, _) => Operation::Insert,
+            (Some(_), Some(_)) if self.former_spelling.is_some() => Operation::Respell,
             (Some(_), Some(_)) => Operation::Update,
             (Some(_), None) => Operation::Delete,
         };
-        Write { key, operation, number: self.number, value: self.value.unwrap_or_default() }
+        let value = self.value.or(self.former_spelling.map(|it| *it)).unwrap_or_default();
+        Write { key, operation, number: self.number, value }
     }
 
     fn row(&self) -> Option<Row> {

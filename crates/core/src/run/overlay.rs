@@ -16,8 +16,8 @@ use crate::Version;
 use crate::large_update::LargeUpdate;
 use crate::memory::range;
 
-/// A key's versions, oldest first, with what the change feed calls them, and their places in their updates.
-type Versions = SmallVec<[(Version, Operation, usize); 1]>;
+/// A key's versions, oldest first, with what the change feed calls them and keeps of them, and their places in their updates.
+type Versions = SmallVec<[(Version, Operation, Bytes, usize); 1]>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
@@ -30,7 +30,7 @@ impl Overlay {
     pub fn insert(&mut self, write: &Write, position: Position, place_in_update: usize) {
         let versions = self.rows.entry(write.key.clone()).or_default();
         let place = versions.partition_point(|(other, ..)| other.position <= position);
-        versions.insert(place, (write.version(position), write.operation, place_in_update));
+        versions.insert(place, (write.version(position), write.operation, write.value.clone(), place_in_update));
     }
 
     pub fn remove(&mut self, key: Bytes, position: Position) {
@@ -75,8 +75,8 @@ impl Overlay {
         let small = self.rows.range(span.start..span.end);
         let mut small = Vec::from_iter(small.flat_map(|(key, versions)| versions.iter().map(move |it| (key, it))));
         small.sort_by_key(|(_, (.., place_in_update))| *place_in_update);
-        let small = small.into_iter().map(|(key, &(Version { position, number, ref value }, operation, _))| {
-            (position, Write { key: key.clone(), operation, number, value: value.clone().unwrap_or_default() })
+        let small = small.into_iter().map(|(key, &(Version { position, number, .. }, operation, ref value, _))| {
+            (position, Write { key: key.clone(), operation, number, value: value.clone() })
         });
         small.chain(large)
     }
@@ -86,7 +86,7 @@ impl Overlay {
     }
 }
 
-fn newest(versions: &[(Version, Operation, usize)], at: Position) -> Option<Version> {
+fn newest(versions: &Versions, at: Position) -> Option<Version> {
     let visible = &versions[..versions.partition_point(|(version, ..)| version.position <= at)];
     visible.last().map(|(version, ..)| version.clone())
 }

@@ -9,12 +9,14 @@ use bytes::Bytes;
 use tidemark_base::{Direction, Span, encoding};
 
 /// A write that has yet to commit, without its key.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Pending {
     /// The row's `_version` before this transaction, if it existed.
     pub before: Option<u64>,
     pub number: u64,
     pub value: Option<Bytes>,
+    /// How the row spelt its key before this transaction, if it no longer does. An index's entry has none.
+    pub former_spelling: Option<Box<Bytes>>,
 }
 
 /// What stands before an entry's value: its `before`, its `number`, and whether it has a value.
@@ -40,7 +42,7 @@ impl Shelf {
     /// The keys must rise.
     pub fn of(writes: impl Iterator<Item = (Bytes, Pending)>) -> Self {
         let (mut bytes, mut entries) = (Vec::new(), Vec::new());
-        for (key, Pending { before, number, value }) in writes {
+        for (key, Pending { before, number, value, .. }) in writes {
             let head = encoding::encode(&(before, number, value.is_some()));
             entries.push(Entry {
                 start: u32::try_from(bytes.len()).expect("a transaction's bytes are limited"),
@@ -110,6 +112,6 @@ impl Shelf {
         let end = self.entries.get(at + 1).map_or(self.bytes.len(), |next| next.start as usize);
         let (head, value) = self.bytes[start as usize + usize::from(key_bytes)..end].split_at(head_bytes.into());
         let (before, number, has_value): Head = encoding::decode(head).expect("it was encoded here");
-        Pending { before, number, value: has_value.then(|| Bytes::copy_from_slice(value)) }
+        Pending { before, number, value: has_value.then(|| Bytes::copy_from_slice(value)), former_spelling: None }
     }
 }

@@ -1,7 +1,7 @@
 //! A foreign key's definition. It is stored as it is, so its fields are a disk format.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::OwnerId;
+use tidemark_base::{Format, OwnerId};
 
 use super::{Table, quoted, shown_name};
 
@@ -29,6 +29,9 @@ pub struct ForeignKey {
     /// The places in `columns` of those that `ON DELETE SET NULL` or `SET DEFAULT` lists. From format 11 on.
     #[n(7)]
     pub set_on_delete: Option<Vec<usize>>,
+    /// Set, from format 11 on, once `crossings` are known to cover every row. Until then see [`crate::survey`].
+    #[n(8)]
+    pub has_all_crossings: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -73,6 +76,27 @@ pub enum Deferral {
 }
 
 impl ForeignKey {
+    /// Whether it has the owner column on both sides, so that no row can refer to another owner's.
+    pub fn keeps_to_owner(&self, child: &Table, parent: &Table) -> bool {
+        self.columns.iter().zip(&self.parent_columns).any(|pair| pair == (&child.key[0], &parent.key[0]))
+    }
+
+    pub fn admits(&self, parent_owner: OwnerId, child_owner: OwnerId) -> bool {
+        parent_owner == child_owner || self.crossings.contains(&(parent_owner, child_owner))
+    }
+
+    pub fn may_lack_crossings(&self) -> bool {
+        self.has_all_crossings.is_none()
+    }
+
+    /// `found` has every pair of owners between whose rows there is a reference.
+    pub fn complete_crossings(&mut self, found: Vec<(OwnerId, OwnerId)>, format: Format) {
+        self.crossings.extend(found.into_iter().filter(|(parent, child)| parent != child));
+        self.crossings.sort_unstable();
+        self.crossings.dedup();
+        self.has_all_crossings = (format >= Format::ELEVEN).then_some(true);
+    }
+
     /// None if it has no such list.
     pub fn columns_set_on_delete(&self) -> Option<Vec<usize>> {
         Some(self.set_on_delete.as_ref()?.iter().map(|&place| self.columns[place]).collect())

@@ -3,7 +3,7 @@
 //! A table that gives up a name leaves its serial under it, for good. The empty name stands for all names, in a restored cluster:
 //! the old cluster may have made any table after its backup.
 
-use tidemark_base::{Stop, encoding};
+use tidemark_base::{Position, Stop, encoding};
 
 use super::{Catalog, FORMER_NAME, Table, key};
 
@@ -23,7 +23,7 @@ impl Catalog<'_> {
 
     /// For a table that has just been made or renamed. The caller must write it.
     pub fn note_name_taken(&mut self, table: &mut Table) -> Result<(), Stop> {
-        let is_restored = self.access.get(&key(FORMER_NAME, EVERY_NAME))?.is_some();
+        let is_restored = self.restored_at()?.is_some();
         if self.is_restoring && !is_restored {
             self.put_former_name(EVERY_NAME, table)?;
         }
@@ -31,6 +31,10 @@ impl Catalog<'_> {
         let was_anothers = former.is_some_and(|row| row.value != encoding::encode(&table.oid_serial()));
         table.follows_other_feed |= self.is_restoring || is_restored || was_anothers;
         Ok(())
+    }
+
+    pub(super) fn restored_at(&mut self) -> Result<Option<Position>, Stop> {
+        Ok(self.access.get(&key(FORMER_NAME, EVERY_NAME))?.map(|row| row.position))
     }
 
     fn put_former_name(&mut self, name: &str, table: &Table) -> Result<(), Stop> {

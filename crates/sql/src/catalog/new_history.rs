@@ -27,6 +27,7 @@ pub fn begin_new_history(
         let Entry::Table { mut table, absent } = decode(value)? else { return Err(unreadable()) };
         table.version_base += VERSION_STEP * u64::from(generation) + age;
         (table.made_by, table.follows_other_feed, table.earlier_floors) = (Some(seed), true, None);
+        table.history_start = None;
         // The feeds lack the restored rows, so they must not pass for whole with a consumer that starts from nothing.
         table.feed_bases = placement.owners().map(|owner| (owner, 1)).collect();
         table.foreign_keys.iter_mut().for_each(|key| key.is_valid &= !may_lack_parents);

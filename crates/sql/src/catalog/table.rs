@@ -89,12 +89,15 @@ pub struct Table {
     #[cbor(n(32), default)]
     pub has_wide_rows: bool,
     /// The random seed of the statement that made it, unless an earlier release did. Two restores of one backup differ in it.
-    /// Feed cursors name it, so [`Self::end_feed_cursors`] changes it.
+    /// Feed cursors name it, so [`super::Catalog::end_feed_cursors`] changes it.
     #[n(33)]
     pub made_by: Option<u64>,
     /// Whether a bare `seq` that comes with its name may be from another feed. See [`super::former_names`].
     #[cbor(n(34), default)]
     pub follows_other_feed: bool,
+    /// From format 11 on.
+    #[n(29)]
+    pub history_start: Option<super::HistoryStart>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -209,6 +212,7 @@ impl Table {
             rows_since: None,
             earlier_floors: None,
             made_by: None,
+            history_start: None,
             follows_other_feed: false,
         }
     }
@@ -234,15 +238,6 @@ impl Table {
     /// The last `seq` of an owner's feed that is from before its present storage.
     pub fn feed_base(&self, owner: OwnerId) -> u64 {
         self.feed_bases.iter().find(|(other, _)| *other == owner).map_or(0, |&(_, base)| base)
-    }
-
-    /// For a change of columns after which the rows read otherwise, although their feeds have no change for that.
-    pub fn end_feed_cursors(&mut self, format: tidemark_base::Format) {
-        if format < tidemark_base::Format::ELEVEN {
-            return;
-        }
-        self.follows_other_feed = !self.takes_bare_seq();
-        self.made_by = Some(self.made_by.unwrap_or(0).wrapping_add(1));
     }
 
     /// Whether all its rows are from the transaction that has read this definition.

@@ -58,7 +58,7 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     }
     let needs_proof = written.not_null && absent.is_null();
     if !absent.is_null() {
-        table.end_feed_cursors(catalog.access.format());
+        catalog.end_feed_cursors(&mut table)?;
     }
     table.absent.resize(added, Value::Null);
     table.absent.push(absent);
@@ -98,7 +98,7 @@ pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statemen
     }
     let (dropped, keys) = (&table.columns[at], table.foreign_keys.clone());
     table.columns[at] = TableColumn::dropped(table.attribute_number(at), dropped.of);
-    table.end_feed_cursors(catalog.access.format());
+    catalog.end_feed_cursors(&mut table)?;
     catalog.put_table(table)?;
     for key in keys.iter().filter(|key| key.columns.contains(&at)) {
         foreign_key::remove(&name, &key.name, catalog)?;

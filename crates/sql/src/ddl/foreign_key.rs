@@ -42,6 +42,7 @@ pub fn add(
         is_valid,
         crossings: vec![],
         set_on_delete: set_on_delete(written, catalog)?,
+        has_all_crossings: None,
     };
     admit_copies(&mut key, &child, &parent, catalog.access.placement());
     // No copy vouches for rows that nobody checks. A backup lists the crossings of its keys, unless both tables have a home.
@@ -52,6 +53,9 @@ pub fn add(
         _ => vec![],
     };
     admit(&mut key, &child, &parent, catalog.access.placement(), |child_owner, _| unchecked.contains(&child_owner));
+    if have_homes || !catalog.is_restoring {
+        key.complete_crossings(vec![], catalog.access.format());
+    }
     if let (Some(home), Some(other)) = (&child.home, &parent.home)
         && home != other
         && key.crossings.is_empty()
@@ -189,8 +193,7 @@ fn admit(
     placement: &Placement,
     may_cross: impl Fn(OwnerId, OwnerId) -> bool,
 ) {
-    let mut pairs = key.columns.iter().zip(&key.parent_columns);
-    if pairs.any(|pair| pair == (&child.key[0], &parent.key[0])) {
+    if key.keeps_to_owner(child, parent) {
         return;
     }
     for child_owner in child.owners(placement) {

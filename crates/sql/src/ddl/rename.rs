@@ -55,7 +55,7 @@ pub fn column(mut table: Table, old: &str, new: &str, catalog: &mut Catalog) -> 
     }
     let watch = Watch::of_columns(&table, catalog)?;
     new.clone_into(&mut table.columns[at].name);
-    table.end_feed_cursors(catalog.access.format());
+    catalog.end_feed_cursors(&mut table)?;
     catalog.put_table(table)?;
     let edit = |(range, word): &(Range<usize>, Word)| word.is(old).then(|| (range.clone(), quoted(new)));
     watch.follow(|words| words.iter().filter_map(edit).collect(), catalog)

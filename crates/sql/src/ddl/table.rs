@@ -40,6 +40,7 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     (table.version_base, table.rows_since) = (written.options.version_base, Some(statement.context.now.0));
     table.earlier_floors = catalog.access.placement().settled_version_floors();
     table.made_by = Some(catalog.statement_seed);
+    table.history_start = catalog.history_start(table.id.serial)?;
     catalog.note_name_taken(&mut table)?;
     arrange_key(&mut table, primary_key, ownership, catalog)?;
     let row = Setting::Row(Arc::new(table.clone()));

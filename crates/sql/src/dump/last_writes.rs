@@ -43,9 +43,9 @@ pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &m
             kept += i64::from(access.get(&key)?.map(|row| row.value).as_deref() != bytes_of(value));
         } else if let Some(value) = bytes_of(value) {
             table.decode(&key, value, access.placement(), &mut vec![Value::Null; table.columns.len()])?;
-            access.put(key, Bytes::copy_from_slice(value))?;
+            crate::spelling::write_row(table, key, Some(Bytes::copy_from_slice(value)), access)?;
         } else if access.get(&key)?.is_some() {
-            access.delete(key)?;
+            crate::spelling::write_row(table, key, None, access)?;
         }
     }
     Ok(Value::Int(kept))

@@ -3,6 +3,7 @@
 //! Unlike the dump, it differs between two clusters that have the same schema. Each record is a kind, a name and a text:
 //!
 //! - `catalog`: a digest of the whole catalog. Sites that have the same one keep their rows in the same tables.
+//! - `newest format`: the one that this node's program knows. Releases before format 11 do not say.
 //! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.
@@ -15,7 +16,7 @@
 //! - `counter`: a sequence, and in JSON its floor and this site's counter and whole blocks.
 
 use ring::digest;
-use tidemark_base::{Access, Direction, Fragment};
+use tidemark_base::{Access, Direction, Formats, Fragment};
 use tidemark_value::Value;
 
 use super::{add_foreign_key, require_administrator};
@@ -31,6 +32,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     let mut records = Vec::new();
     let mut add = |kind: &str, name: &str, text: String| records.push([kind.into(), name.into(), text.into()]);
     add("catalog", "", catalog_digest(access)?);
+    add("newest format", "", Formats::KNOWN.newest.0.to_string());
     let mut catalog = Catalog::new(access);
     let tables = catalog.tables()?;
     let (placement, here) = (catalog.access.placement(), catalog.access.site());

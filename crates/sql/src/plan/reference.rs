@@ -6,11 +6,12 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use tidemark_base::{Access, Fragment, Mode, OwnerId};
+use tidemark_base::{Access, Format, Fragment, Mode, OwnerId};
 use tidemark_value::{Cast, CastContext, SqlError, Type, Value};
 
 use crate::catalog::{ForeignKey, ReferentialAction, Table, quoted, written_name};
-use crate::error::{Checked, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
+use crate::survey::Survey;
 
 /// The foreign keys that one write may bear on.
 #[derive(Clone, Default)]
@@ -112,12 +113,21 @@ impl Reference {
         (format!("UPDATE {child} SET {} WHERE {condition}", assignments.join(", ")), types)
     }
 
+    /// The owner of the parent with these `values`, if they or its table say.
+    pub fn named_owner<'a>(&'a self, values: &'a [Value]) -> Option<&'a str> {
+        let named = self.key.parent_columns.iter().position(|&column| column == self.parent.key[0]);
+        self.parent.home.as_deref().or(named.and_then(|at| values[at].as_str()))
+    }
+
+    pub fn holds_parents(&self, owner: OwnerId, access: &dyn Access) -> bool {
+        is_usable(&self.parent, owner, access)
+    }
+
     /// The owners that may have the parent of a row of `child_owner` with these `values`.
     pub fn parent_owners(&self, child_owner: OwnerId, values: &[Value], access: &dyn Access) -> Checked<Vec<OwnerId>> {
         let may_cross = |owner| self.key.crossings.contains(&(owner, child_owner));
-        let is_usable = |owner| is_usable(&self.parent, owner, access);
-        let named = self.key.parent_columns.iter().position(|&column| column == self.parent.key[0]);
-        let Some(name) = self.parent.home.as_deref().or(named.and_then(|at| values[at].as_str())) else {
+        let is_usable = |owner| self.holds_parents(owner, access);
+        let Some(name) = self.named_owner(values) else {
             let others = access.placement().owners().filter(|&owner| may_cross(owner));
             return Ok([child_owner].into_iter().chain(others).filter(|&owner| is_usable(owner)).collect());
         };
@@ -136,13 +146,35 @@ impl Reference {
     }
 
     /// The owners that may have children of a row of `parent_owner`. It fails unless all their rows are held here.
-    pub fn child_owners(&self, parent_owner: OwnerId, access: &dyn Access) -> Checked<Vec<OwnerId>> {
-        let may_refer = |&owner: &OwnerId| owner == parent_owner || self.key.crossings.contains(&(parent_owner, owner));
-        let owners: Vec<_> = self.child.owners(access.placement()).into_iter().filter(may_refer).collect();
-        match owners.iter().find(|&&owner| !is_usable(&self.child, owner, access)) {
-            Some(&owner) => Err(self.not_held(&self.child, owner, access)),
-            None => Ok(owners),
+    pub fn child_owners(&self, parent_owner: OwnerId, access: &mut dyn Access) -> Result<Vec<OwnerId>> {
+        let mut owners = Vec::new();
+        for owner in self.child.owners(access.placement()) {
+            match self.may_refer(owner, parent_owner, access)? {
+                Some(false) => {}
+                _ if is_usable(&self.child, owner, access) => owners.push(owner),
+                Some(true) => return Err(self.not_held(&self.child, owner, access).into()),
+                // No site can tell yet.
+                None if access.format() < Format::ELEVEN => {}
+                None => return Err(self.unsurveyed(owner, access).into()),
+            }
         }
+        Ok(owners)
+    }
+
+    /// None until the children's site has told.
+    fn may_refer(&self, owner: OwnerId, parent_owner: OwnerId, access: &mut dyn Access) -> Result<Option<bool>> {
+        if self.key.admits(parent_owner, owner) {
+            return Ok(Some(true));
+        }
+        let Some(survey) = Survey::of(self, owner, access.placement()) else { return Ok(Some(false)) };
+        Ok(survey.finding(access)?.map(|found| found.contains(&parent_owner)))
+    }
+
+    fn unsurveyed(&self, owner: OwnerId, access: &dyn Access) -> SqlError {
+        let name = access.placement().owner_name(owner);
+        self.not_held(&self.child, owner, access).with_hint(format!(
+            "The key is from before the upgrade, and {name} has yet to say whose rows its own refer to. Try again soon."
+        ))
     }
 
     /// For a child whose parent is missing.

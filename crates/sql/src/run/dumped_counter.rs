@@ -1,4 +1,5 @@
-//! What `pg_dump` is shown of a sequence. The other sites' counters are not known here, so their rows stand in for them.
+//! What `pg_dump` is shown of a sequence. The other sites tell of their counters. Their rows count too, since a site
+//! cannot tell before format 11, and a lost one may never have.
 
 use tidemark_base::{OwnerId, SiteId};
 use tidemark_value::{Type, Value};
@@ -12,7 +13,7 @@ use crate::role::Requirement;
 use crate::scope;
 
 impl Machine<'_> {
-    /// This site's `own` counter, unless a row that the session could dump has a later value that another site may have drawn.
+    /// This site's `own` counter, unless another site may have drawn a later value.
     pub fn dumped_counter(&mut self, sequence: &Sequence, own: Counter) -> Result<Counter> {
         let (tables, here) = (Catalog::new(self.access).tables()?, self.access.site());
         let mut columns = Vec::new();
@@ -39,6 +40,7 @@ impl Machine<'_> {
             among = sites.filter_map(|site| sequence.undrawn(site, None).first().copied()).collect();
         }
         let mut reached = Vec::from_iter(sequence.floor.is_called.then_some(sequence.floor));
+        reached.extend(crate::drawing::others_counters(sequence, self.access)?);
         // A row that only this site writes got its default here, unless it has come from a site that has retired, or by way of a group.
         let placement = self.access.placement();
         let (own_rows, others_rows): (Vec<_>, Vec<_>) =

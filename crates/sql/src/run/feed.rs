@@ -11,6 +11,7 @@ use crate::catalog::{Catalog, Privilege, Table, split_name};
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::feed_cursor::{FeedCursor, History, padded_keys};
 use crate::role::Requirement;
+use crate::spelling;
 use crate::syntax::tree::Name;
 
 const CHANGES_PAGE: u64 = 512;
@@ -79,6 +80,11 @@ impl<'run> Machine<'run> {
                 _ => Err(start_again(no_such_owner(owner)).into()),
             };
         };
+        if let Place::Cursor(cursor) = place
+            && cursor.history != feed.history
+        {
+            return self.check_may_be_later(cursor.history, &feed);
+        }
         let (mut after, mut unproven) = self.resolve(place, &feed)?;
         let gone = |through_seq: u64| start_again(format!("changes up to seq {through_seq} are no longer kept"));
         while left > 0 {
@@ -152,8 +158,7 @@ impl<'run> Machine<'run> {
                 let detail = "Another table has had its name, or the cluster has been restored. So its feed takes only 0 or a cursor.";
                 return Err(start_again(message).with_detail(detail).into());
             }
-            Place::Cursor(cursor) if cursor.history == feed.history => cursor,
-            Place::Cursor(_) => return Err(other_history(feed).into()),
+            Place::Cursor(cursor) => cursor,
         };
         let Some((count, last)) = self.access.last_change(feed.fragment)? else { return Ok((seq, None)) };
         // Past the feed's end, the cursor may be from a node that is further on. Then its position is later too.
@@ -171,11 +176,25 @@ impl<'run> Machine<'run> {
     fn check_not_past_end(&mut self, seq: u64, feed: &Feed) -> Result {
         let (last, number) = (self.access.last_change(feed.fragment)?, seq - feed.base);
         match last {
-            Some((count, _)) if count < number && self.access.is_beyond_feed(feed.fragment, number)? => {
+            Some((count, _)) if count < number && self.access.is_beyond_feed(feed.fragment, Some(number))? => {
                 let error = start_again(format!("seq {seq} is not from this history of table {}", feed.table.name));
                 Err(error.with_detail(format!("The feed ends at {}.", feed.base + count)).into())
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Another history may have begun with a change of the schema that the run has yet to see. Only catching up tells that from one
+    /// which was undone, when every data folder was put back.
+    fn check_may_be_later(&mut self, history: History, feed: &Feed) -> Result {
+        match history.start {
+            Some(start)
+                if Catalog::new(self.access).is_before(start)?
+                    && !self.access.is_beyond_feed(feed.fragment, None)? =>
+            {
+                Ok(())
+            }
+            _ => Err(other_history(feed).into()),
         }
     }
 
@@ -190,14 +209,23 @@ impl<'run> Machine<'run> {
         let mut row = vec![Value::Null; table.columns.len()];
         let (operation, deleted) = match change.operation {
             Operation::Insert => ("insert", false),
-            Operation::Update => ("update", false),
+            Operation::Update | Operation::Respell => ("update", false),
             Operation::Delete => ("delete", true),
         };
         table.decode_key(&change.key, self.access.placement(), &mut row)?;
         for (at, _) in padded_keys(table, self.access.format()) {
             row[at] = table.columns[at].modifier.apply(row[at].clone(), CastContext::Assignment)?;
         }
-        // The key is made first, so that it reads the same for a delete, which has no stored columns.
+        if spelling::is_kept(table, self.access) {
+            let spelt = if deleted { Some(change.value.clone()) } else { spelling::of(table, Some(&change.value))? };
+            let Some(spelt) = spelt.filter(|it| !it.is_empty() && change.operation != Operation::Respell) else {
+                let message =
+                    format!("change {seq} of table {} may spell its key otherwise than the row did", table.name);
+                let detail = "It gave the key an equal value, or it is a delete from before the feed kept spellings.";
+                return Err(start_again(message).with_detail(detail).into());
+            };
+            spelling::decode(table, &spelt, &mut row)?;
+        }
         let object = |row: &[Value], columns: &mut dyn Iterator<Item = usize>| {
             let field = |index: usize| (table.columns[index].name.as_str(), &row[index]);
             json::object(columns.map(field))

@@ -31,7 +31,7 @@ impl Machine<'_> {
     pub fn remove_entries(&mut self, write: &Write, entries: Entries) -> Result {
         for (at, entry) in entries {
             if entry.fits() {
-                self.delete_key(entry.key)?;
+                self.delete_entry(entry.key)?;
             } else {
                 indexing::try_again(&write.table.indexes[at], Fragment::of(&entry.key).owner, self.access)?;
             }
@@ -42,7 +42,7 @@ impl Machine<'_> {
     pub fn add_entries(&mut self, write: &Write, key: &Bytes, entries: &Entries) -> Result {
         for (at, entry) in entries {
             match &write.table.indexes[*at] {
-                _ if entry.fits() => drop(self.put_key(entry.key.clone(), IndexEntry::value(key))?),
+                _ if entry.fits() => self.put_entry(entry.key.clone(), IndexEntry::value(key))?,
                 index if index.is_retired => indexing::give_up(index, Fragment::of(key).owner, self.access)?,
                 index => return Err(index.too_long().into()),
             }

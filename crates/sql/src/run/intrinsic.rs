@@ -219,7 +219,7 @@ impl<'run> Machine<'run> {
         Ok(Value::VOID)
     }
 
-    /// Adds to [`crate::catalog::ForeignKey::crossings`]. An owner that this cluster lacks has no rows, and is passed over.
+    /// Completes [`crate::catalog::ForeignKey::crossings`]. An owner that this cluster lacks has no rows, and is passed over.
     fn restore_crossings(&mut self, table: &str, key: &str, [parents, children]: [&[Value]; 2]) -> Result<Value> {
         self.spend(16 * parents.len())?;
         let owner = |name: &Value| self.access.placement().owner_named(name.as_str()?);
@@ -228,10 +228,8 @@ impl<'run> Machine<'run> {
         let mut catalog = Catalog::new(self.access);
         let mut table = Arc::unwrap_or_clone(catalog.existing_table(&parse_name(table)?)?);
         let missing = || fail(sqlstate::UNDEFINED_OBJECT, format!("foreign key \"{key:.63}\" does not exist"));
-        let crossings = &mut table.foreign_keys.iter_mut().find(|it| it.name == key).ok_or_else(missing)?.crossings;
-        crossings.extend(pairs.into_iter().filter(|(parent, child)| parent != child));
-        crossings.sort_unstable();
-        crossings.dedup();
+        let key = table.foreign_keys.iter_mut().find(|it| it.name == key).ok_or_else(missing)?;
+        key.complete_crossings(pairs, catalog.access.format());
         catalog.put_table(table)?;
         Ok(Value::VOID)
     }

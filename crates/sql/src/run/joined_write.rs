@@ -98,7 +98,7 @@ impl<'run> Machine<'run> {
             self.returning(write, sink)?;
         }
         for (entries, &(key, _)) in all.into_iter().zip(matches) {
-            self.delete_key(key.clone())?;
+            self.write_row(&write.table, key.clone(), None)?;
             self.remove_entries(write, entries)?;
         }
         Ok(())

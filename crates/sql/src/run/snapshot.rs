@@ -16,7 +16,9 @@ use tidemark_base::{Direction, Row, Span, Summary};
 use super::locked_rows::note_write;
 use super::scan::refusal;
 use super::{Held, Machine};
+use crate::catalog::Table;
 use crate::error::Result;
+use crate::spelling;
 
 /// The snapshots of the statements under way.
 #[derive(Default)]
@@ -169,24 +171,35 @@ impl Machine<'_> {
         Ok(VisiblePage { rows, rest })
     }
 
-    /// Writes a row or an index entry, and returns its `_version`.
+    /// Puts or deletes a row, and returns the `_version` of one that is put.
     #[inline]
-    pub fn put_key(&mut self, key: Bytes, value: Bytes) -> Result<u64> {
-        if self.snapshots.is_any_kept() {
-            self.preserve(&key)?;
-        }
-        note_write(&key, self.access);
-        self.note_put(&key);
-        Ok(self.access.put(key, value)?)
+    pub fn write_row(&mut self, table: &Table, key: Bytes, value: Option<Bytes>) -> Result<u64> {
+        self.prepare_write(&key, value.is_some())?;
+        spelling::write_row(table, key, value, self.access)
     }
 
     #[inline]
-    pub fn delete_key(&mut self, key: Bytes) -> Result {
-        if self.snapshots.is_any_kept() {
-            self.preserve(&key)?;
-        }
-        note_write(&key, self.access);
+    pub fn put_entry(&mut self, key: Bytes, value: Bytes) -> Result {
+        self.prepare_write(&key, true)?;
+        Ok(self.access.put(key, value).map(drop)?)
+    }
+
+    #[inline]
+    pub fn delete_entry(&mut self, key: Bytes) -> Result {
+        self.prepare_write(&key, false)?;
         Ok(self.access.delete(key)?)
+    }
+
+    #[inline]
+    fn prepare_write(&mut self, key: &Bytes, is_put: bool) -> Result {
+        if self.snapshots.is_any_kept() {
+            self.preserve(key)?;
+        }
+        note_write(key, self.access);
+        if is_put {
+            self.note_put(key);
+        }
+        Ok(())
     }
 
     #[inline(never)]

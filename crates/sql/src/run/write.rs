@@ -133,7 +133,7 @@ impl<'run> Machine<'run> {
             self.require_unwritten(key, "deleted")?;
             self.note_deleted(write, key)?;
             let entries = self.entries(write, key, 0..write.table.indexes.len());
-            self.delete_key(Bytes::copy_from_slice(key))?;
+            self.write_row(&write.table, Bytes::copy_from_slice(key), None)?;
             self.remove_entries(write, entries)?;
             return self.returning(write, sink);
         };
@@ -341,7 +341,7 @@ impl<'run> Machine<'run> {
         let count = rows.len() as u64;
         let mut all = Entries::new();
         for (key, entries) in rows {
-            self.delete_key(key)?;
+            self.write_row(&write.table, key, None)?;
             all.extend(entries);
         }
         // The store finds each key sooner beside the last.
@@ -377,7 +377,7 @@ impl<'run> Machine<'run> {
     #[inline]
     pub fn leave(&mut self, write: &Write, pending: &mut Pending) -> Result {
         if let Some(old_key) = &pending.moved_from {
-            self.delete_key(old_key.clone())?;
+            self.write_row(&write.table, old_key.clone(), None)?;
         }
         if pending.stale.is_empty() { Ok(()) } else { self.remove_entries(write, std::mem::take(&mut pending.stale)) }
     }
@@ -391,7 +391,8 @@ impl<'run> Machine<'run> {
             return Err(self.duplicate(write, &write.table.key_name, write.table.key_columns()));
         }
         let indexed = (!entries.is_empty()).then(|| (key.clone(), entries));
-        let version = write.table.version_offset(&key, self.access.placement()) + self.put_key(key, value)?;
+        let version = write.table.version_offset(&key, self.access.placement())
+            + self.write_row(&write.table, key, Some(value))?;
         if let Some((key, entries)) = &indexed {
             self.add_entries(write, key, entries)?;
         }

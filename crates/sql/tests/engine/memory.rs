@@ -22,6 +22,8 @@ pub struct Memory {
     /// What each key that this transaction wrote held before.
     undo: BTreeMap<Bytes, Option<Row>>,
     changes: BTreeMap<Fragment, Vec<Change>>,
+    /// How each key that this transaction wrote was spelt before, if it is no longer.
+    spellings: BTreeMap<Bytes, Bytes>,
     scratch: Scratch,
     commits: u64,
     /// Of users' tables: each `get`, and each row that a `scan` returned.
@@ -67,6 +69,7 @@ impl Memory {
             rows: BTreeMap::new(),
             undo: BTreeMap::new(),
             changes: BTreeMap::new(),
+            spellings: BTreeMap::new(),
             scratch: Scratch::default(),
             commits: 0,
             format: tidemark_base::Formats::KNOWN.newest,
@@ -92,12 +95,14 @@ impl Memory {
         self.scratch = Scratch::default();
         let position = self.position();
         for (key, before) in std::mem::take(&mut self.undo) {
+            let spelling = self.spellings.remove(&key);
+            let update = if spelling.is_some() { Operation::Respell } else { Operation::Update };
             let (operation, value) = match (before, self.rows.get_mut(&key)) {
                 (None, None) => continue,
-                (Some(_), None) => (Operation::Delete, Bytes::new()),
+                (Some(_), None) => (Operation::Delete, spelling.unwrap_or_default()),
                 (before, Some(row)) => {
                     row.position = position;
-                    (if before.is_some() { Operation::Update } else { Operation::Insert }, row.value.clone())
+                    (if before.is_some() { update } else { Operation::Insert }, row.value.clone())
                 }
             };
             let feed = self.changes.entry(Fragment::of(&key)).or_default();
@@ -106,6 +111,7 @@ impl Memory {
     }
 
     pub fn roll_back(&mut self) {
+        self.spellings.clear();
         self.scratch = Scratch::default();
         for (key, before) in std::mem::take(&mut self.undo) {
             match before {
@@ -220,6 +226,12 @@ impl Access for Memory {
         self.write(&key)?;
         self.rows.remove(&key);
         Ok(())
+    }
+
+    fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
+        let former =
+            self.spellings.remove(&key).or(old).filter(|it| self.undo[&key].is_some() && Some(it) != new.as_ref());
+        self.spellings.extend(former.map(|former| (key, former)));
     }
 
     fn may_see_verifiers(&self) -> bool {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use jiff::Timestamp;
+use tidemark_base::{Format, Formats};
 use tidemark_harness::{Failure, Outcome, Target, Topology, Writer};
 use tidemark_sql::setting::{SCOPE, WRITE_OWNERS};
 use tidemark_sql::{Command, Statement, literal};
@@ -61,10 +62,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             parts.push(Part { site, target, owners, sql });
         }
     }
-    if let Some((site, failure)) = first_refusal(&parts).await? {
-        say!("{site}: refused, with no effect: {failure}");
-        return Err(anyhow!("{site} refuses the statement, so this command ran it at no site"));
-    }
+    require_verdicts(&parts).await?;
     let mut runs = Vec::new();
     for Part { site, target, owners, sql } in parts {
         let (mut writer, topology, request_id) =
@@ -92,26 +90,64 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Nodes of two releases may judge a statement differently, and any node may lead by the time that its part comes. So all are
-/// asked first, in a READ ONLY block: there a node gives its verdict, and then fails before it reads a row.
-async fn first_refusal<'topology>(parts: &[Part<'topology>]) -> anyhow::Result<Option<(&'topology str, Failure)>> {
+/// Nodes of two releases may judge a statement differently, and any node may lead by the time that its part comes. So all are asked
+/// first. A site that is silent may run this release when the run is resumed, so a node that does must judge in its place.
+async fn require_verdicts(parts: &[Part<'_>]) -> anyhow::Result<()> {
     let mut verdicts = JoinSet::new();
     for (at, part) in parts.iter().enumerate() {
-        for node in 0..part.target.addresses.len() {
-            let target = part.target.clone();
-            let sql = format!("BEGIN READ ONLY; SET LOCAL tidemark.max_lag = 0; {}", part.sql);
-            let ask = async move { target.connect_to(node).await?.query(&sql).await };
-            verdicts.spawn(async move { (at, tokio::time::timeout(VERDICT_TIMEOUT, ask).await) });
+        // Only the second is sure to see the newest schema, but only the first to be answered while a site is away.
+        for lag in ["", "SET LOCAL tidemark.max_lag = 0;"] {
+            for node in 0..part.target.addresses.len() {
+                let ask = verdict(part.target.clone(), node, format!("{lag} {}", part.sql));
+                verdicts.spawn(async move { (at, tokio::time::timeout(VERDICT_TIMEOUT, ask).await) });
+            }
         }
     }
+    let (mut answered, mut judged_for) = (BTreeSet::new(), BTreeSet::new());
     while let Some(verdict) = verdicts.join_next().await {
-        if let (at, Ok(Err(failure))) = verdict?
-            && failure.code() == REFUSED
-        {
-            return Ok(Some((parts[at].site, failure)));
+        let (at, verdict) = verdict?;
+        let Part { site, target, .. } = &parts[at];
+        match verdict {
+            Ok(Ok(is_of_this_release)) => {
+                answered.insert(site);
+                judged_for.extend(is_of_this_release.then_some(&target.login.user));
+            }
+            Ok(Err(failure)) if failure.code() == REFUSED => {
+                say!("{site}: refused, with no effect: {failure}");
+                bail!("{site} refuses the statement, so this command ran it at no site");
+            }
+            _ => {}
         }
     }
-    Ok(None)
+    match parts.iter().find(|it| !answered.contains(&it.site) && !judged_for.contains(&it.target.login.user)) {
+        Some(Part { site, target, .. }) => bail!(
+            "{site} does not answer, and no node of this release has accepted the statement for role {}. {site} could refuse it \
+             later, so this command ran it at no site. See `tidemark status`, and run it again",
+            target.login.user
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Whether the node is of this release or a later one, unless it refuses `sql` or cannot be asked. In a READ ONLY block a node
+/// gives its verdict, and then fails before it reads a row.
+async fn verdict(site: Target, node: usize, sql: String) -> Result<bool, Failure> {
+    let mut connection = site.connect_to(node).await?;
+    let known = connection
+        .query("SELECT text FROM tidemark.schema_state WHERE kind = 'newest format'")
+        .await?
+        .outcomes
+        .pop()
+        .unwrap_or_default()
+        .rows;
+    match connection.query(&format!("BEGIN READ ONLY; {sql}")).await {
+        Err(failure) if failure.code() == REFUSED => Err(failure),
+        _ => Ok(known
+            .iter()
+            .flatten()
+            .flatten()
+            .any(|it| it.parse().is_ok_and(|it| Format(it) >= Formats::KNOWN.newest))),
+    }
 }
 
 /// Only the site that did a part knows of that, and only for a day. So an id has the time of its run, and a checksum that

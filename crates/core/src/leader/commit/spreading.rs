@@ -157,11 +157,14 @@ impl Spreading {
             let rows = || changed_rows(env.now, env.view, env.pending, (ran, position), fragment, unknown);
             env.contacts.note_write(env.now, position.tick, fragment, rows)
         };
+        let is_awaited = |&it: &Fragment| {
+            it != Fragment::NOTES || !ran.writes.within(it).all(|(key, ..)| Fragment::is_unawaited_note(key))
+        };
         self.begin(
             env,
             committer,
             Commit { tick: position.tick, ..Commit::default() },
-            ran.fragments_written(),
+            ran.fragments_written().filter(is_awaited),
             watched,
         )
     }

@@ -155,7 +155,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
             statements += " NOT VALID";
             note!("warning: a restore makes foreign key {name} NOT VALID, since rows that it refers to may be missing");
         }
-        if let Some(ConstraintParts { table, name, .. }) = parts.filter(|_| !crossings.is_empty()) {
+        if let Some(ConstraintParts { table, name, .. }) = parts {
             let parents = array(crossings.iter().map(|(parent, _)| literal(parent)), "text");
             let children = array(crossings.iter().map(|(_, child)| literal(child)), "text");
             let (table, name) = (literal(&table), literal(&name));

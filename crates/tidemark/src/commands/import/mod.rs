@@ -16,6 +16,7 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, ensure};
 use tidemark_harness::{Endpoints, Topology, Writer};
+use tidemark_sql::ConstraintParts;
 use tidemark_sql::setting::{RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS};
 use tidemark_sql::{literal, qualified_name};
 use tokio::runtime::Runtime;
@@ -142,11 +143,18 @@ impl Import {
             let mut step = Step::of(statement);
             // Rows that are taken on trust may refer to any owner's. A restore's refer only to those that it lists.
             if let (Some(child), Some(parent)) = (child, parent)
+                && let Some(ConstraintParts { table, name, .. }) = ConstraintParts::of(&step.text)
                 && dump.keeps_to_owners(child, parent)?
             {
                 let set = |value| Step { origin: step.origin.clone(), text: format!("SET {RESTORING} = {value}") };
                 let (on, off) = (set("on"), set("off"));
-                after_rows.extend([on, std::mem::replace(&mut step, off)]);
+                let text = format!(
+                    "SELECT tidemark.restore_crossings({}, {}, '{{}}', '{{}}')",
+                    literal(&table),
+                    literal(&name)
+                );
+                let listed = Step { origin: step.origin.clone(), text };
+                after_rows.extend([on, std::mem::replace(&mut step, off), listed]);
             }
             after_rows.push(step);
         }

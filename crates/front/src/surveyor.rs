@@ -1,0 +1,44 @@
+//! Makes this site's [surveys](Survey) of older foreign keys, in the background.
+//!
+//! A finding can be told only in format 11, and from then on other sites' deletes need it. So it is made beforehand, and kept.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Format, OwnerId};
+use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_sql::Survey;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::Backend;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Never returns.
+pub async fn survey_foreign_keys(backend: Arc<dyn Backend>) {
+    let mut findings = BTreeMap::new();
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        let due = backend.list(Survey::due);
+        findings.retain(|survey, _| due.contains(survey));
+        let new = Vec::from_iter(due.into_iter().filter(|survey| !findings.contains_key(survey)));
+        for survey in new {
+            findings.extend(make(backend.clone(), survey.clone()).await.map(|found| (survey, found)));
+        }
+        let format = || backend.read_newest(|access| Ok(access.format()));
+        if !findings.is_empty() && format().is_some_and(|(format, _)| format >= Format::ELEVEN) {
+            let input = Input::Findings(findings.clone().into_iter().collect());
+            backend.run(&Program::of(Call::new(Statement::plain(""), input))).await;
+        }
+    }
+}
+
+/// It takes one snapshot, so that no row can move past it, and a thread of its own, so that it holds up no stop of the node.
+async fn make(backend: Arc<dyn Backend>, survey: Survey) -> Option<Vec<OwnerId>> {
+    let (sender, receiver) = oneshot::channel();
+    let read = move || sender.send(backend.read_newest(|access| survey.make(access)));
+    std::thread::Builder::new().name("survey".into()).spawn(read).ok()?;
+    receiver.await.ok()??.0
+}

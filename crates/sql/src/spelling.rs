@@ -1,0 +1,63 @@
+//! Equal values share a stored key, as `48 hours` and `2 days` do. So only a row says how it spells its key, and the feed is told.
+
+use bytes::Bytes;
+use tidemark_base::{Access, Format};
+use tidemark_value::{Modifier, Type, Value, key, row};
+
+use crate::catalog::Table;
+use crate::error::{Checked, Result};
+
+/// Whether the feed needs spellings, because a column of the key has no length or scale that settles them.
+#[inline]
+pub fn is_kept(table: &Table, access: &dyn Access) -> bool {
+    is_kept_in(table, || access.format())
+}
+
+#[inline]
+pub fn is_kept_in(table: &Table, format: impl FnOnce() -> Format) -> bool {
+    let is_settled = |at: usize| {
+        let column = &table.columns[at];
+        matches!(
+            (column.of.element().unwrap_or(column.of), column.modifier),
+            (Type::Bpchar, Modifier::Length(_)) | (_, Modifier::Numeric { .. })
+        )
+    };
+    !columns(table).all(is_settled) && format() >= Format::ELEVEN
+}
+
+/// Puts or deletes a row of `table`. It returns what [`Access::put`] does, or zero.
+#[inline]
+pub fn write_row(table: &Table, key: Bytes, value: Option<Bytes>, access: &mut dyn Access) -> Result<u64> {
+    let mut spellings = None;
+    if is_kept(table, access) {
+        let old = access.get(&key)?.map(|row| row.value);
+        spellings = Some((key.clone(), of(table, old.as_ref())?, of(table, value.as_ref())?));
+    }
+    let version = match value {
+        Some(value) => access.put(key, value)?,
+        None => access.delete(key).map(|()| 0)?,
+    };
+    if let Some((key, old, new)) = spellings {
+        access.spell_key(key, old, new);
+    }
+    Ok(version)
+}
+
+/// Fills in the columns of `row` that a `spelling` has.
+pub fn decode(table: &Table, spelling: &[u8], row: &mut [Value]) -> Checked<()> {
+    let mut reader = row::Reader::new(spelling);
+    columns(table).try_for_each(|at| reader.read().map(|value| row[at] = value))
+}
+
+/// The spelling of the row that has this stored `value`.
+pub fn of(table: &Table, value: Option<&Bytes>) -> Checked<Option<Bytes>> {
+    let Some(value) = value else { return Ok(None) };
+    let (mut row, mut spelling) = (vec![Value::Null; table.columns.len()], Vec::new());
+    table.decode_value(value, table.stored.iter().map(|at| table.key.contains(at)), &mut row)?;
+    columns(table).for_each(|at| row::encode(&row[at], &mut spelling));
+    Ok(Some(spelling.into()))
+}
+
+fn columns(table: &Table) -> impl Iterator<Item = usize> {
+    table.key[1..].iter().copied().filter(|&at| !key::round_trips(table.columns[at].of))
+}
