@@ -23,6 +23,11 @@ impl Compiler<'_> {
             (_, 1) if request_id::is_called_by(call) => return self.request_id(&call.arguments[0]).map(Some),
             ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
             ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
+            ("exact_text", 1) if is_ours => {
+                let (operation, arguments) = (Operation::ExactText, vec![self.expr(&call.arguments[0])?.expr]);
+                let intrinsic = Intrinsic { operation, sequence: None, arguments, is_for_identity: false };
+                return Ok(Some(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), Type::Text)));
+            }
             ("feed_cursor", 2) if is_ours => (Operation::FeedCursor, &[Type::Text, Type::Text], Type::Text),
             ("restore_sequence", 5 | 8) if is_ours => (
                 Operation::RestoreSequence,

@@ -106,6 +106,8 @@ pub enum Operation {
     SerialSequence,
     RestoreSequence,
     RestoreCrossings,
+    /// See [`tidemark_value::wire::exact_text`].
+    ExactText,
     RestoreRequestIds,
     RestoreWrites,
     LocalSite,

@@ -11,6 +11,7 @@ use tidemark_sql::setting::{SCOPE, WRITE_OWNERS};
 use tidemark_sql::{Command, Statement, literal};
 use tokio::task::JoinSet;
 
+use super::NEWEST_FORMAT_QUERY;
 use crate::local::FolderArgument;
 use crate::output::say;
 
@@ -133,13 +134,7 @@ async fn require_verdicts(parts: &[Part<'_>]) -> anyhow::Result<()> {
 /// gives its verdict, and then fails before it reads a row.
 async fn verdict(site: Target, node: usize, sql: String) -> Result<bool, Failure> {
     let mut connection = site.connect_to(node).await?;
-    let known = connection
-        .query("SELECT text FROM tidemark.schema_state WHERE kind = 'newest format'")
-        .await?
-        .outcomes
-        .pop()
-        .unwrap_or_default()
-        .rows;
+    let known = connection.query(NEWEST_FORMAT_QUERY).await?.outcomes.pop().unwrap_or_default().rows;
     match connection.query(&format!("BEGIN READ ONLY; {sql}")).await {
         Err(failure) if failure.code() == REFUSED => Err(failure),
         _ => Ok(known

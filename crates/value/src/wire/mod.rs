@@ -2,10 +2,12 @@
 
 mod array_text;
 mod binary;
+mod nan;
 mod text_input;
 mod text_output;
 
 pub use binary::{PACKED_ARRAY, read_binary, read_packed_array, write_binary, write_packed_array};
+pub use nan::exact_text;
 pub(crate) use text_input::{read_bytea_escaped, read_hex};
 pub use text_input::{read_number_literal, read_text};
 pub use text_output::write_text;

@@ -34,6 +34,8 @@ pub fn read_text(of: Type, text: &str) -> Result<Value> {
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(of, text),
         Type::Bool => read_bool(text).map(Value::Bool).ok_or_else(|| SqlError::invalid_input(of, text)),
         Type::Numeric => text.parse().map(Value::Numeric),
+        Type::Float8 if let Some(nan) = super::nan::read_double(text) => Ok(nan),
+        Type::Real if let Some(nan) = super::nan::read_real(text) => Ok(nan),
         Type::Float8 => read_float::<f64>(of, text).map(Value::Float),
         Type::Real => read_float::<f32>(of, text).map(|number| Value::Real(number as f32)),
         Type::Uuid => read_uuid(text).map(Value::Uuid).ok_or_else(|| SqlError::invalid_input(of, text)),

@@ -9,6 +9,7 @@ use tidemark_sql::literal;
 
 use super::manifest::Table;
 use super::reader::Reader;
+use crate::commands::NEWEST_FORMAT_QUERY;
 
 const FIRST_PAGE_ROWS: usize = 16;
 const PAGE_BYTES: usize = 1 << 20;
@@ -22,6 +23,8 @@ pub struct Pages<'a> {
     shared: usize,
     rows: usize,
     rows_max: usize,
+    /// The columns that have had a NaN, whose plain text lacks its sign and payload.
+    exact: Vec<usize>,
 }
 
 pub struct Page {
@@ -32,7 +35,15 @@ pub struct Page {
 
 impl<'a> Pages<'a> {
     pub fn new(table: &'a Table, owner: &'a str, rows_max: usize) -> Self {
-        Self { table, owner, last: vec![literal(owner)], shared: 1, rows: FIRST_PAGE_ROWS.min(rows_max), rows_max }
+        Self {
+            table,
+            owner,
+            last: vec![literal(owner)],
+            shared: 1,
+            rows: FIRST_PAGE_ROWS.min(rows_max),
+            rows_max,
+            exact: Vec::new(),
+        }
     }
 
     /// A page may be empty without being the last.
@@ -40,7 +51,13 @@ impl<'a> Pages<'a> {
         if self.shared == 0 {
             return Ok(None);
         }
-        let rows = reader.rows(&self.query()).await?;
+        let mut rows = reader.rows(&self.query()).await?;
+        // A node of an earlier release cannot show a NaN's bits.
+        let with_nan = self.columns_with_nan(&rows);
+        if !with_nan.is_empty() && !reader.rows(NEWEST_FORMAT_QUERY).await?.is_empty() {
+            self.exact.extend(with_nan);
+            rows = reader.rows(&self.query()).await?;
+        }
         let is_owners =
             |row: &Row| row.len() == self.table.columns.len() && row[self.table.key[0]].as_deref() == Some(self.owner);
         ensure!(rows.iter().all(is_owners), "it sent a row of {} that is not one of {}", self.table.name, self.owner);
@@ -57,11 +74,25 @@ impl<'a> Pages<'a> {
         Ok(Some(Page { rows: rows.len() as u64, data }))
     }
 
+    fn columns_with_nan(&self, rows: &[Row]) -> Vec<usize> {
+        let has_nan = |text: &String| text == "NaN" || text.starts_with('{') && text.contains("NaN");
+        let plain = (0..self.table.columns.len()).filter(|at| !self.exact.contains(at));
+        plain.filter(|&at| rows.iter().filter_map(|row| row.get(at)?.as_ref()).any(has_nan)).collect()
+    }
+
     fn query(&self) -> String {
         let (Table { columns, key, .. }, name) = (self.table, self.table.qualified_name());
         let key: Vec<_> = key.iter().map(|&at| columns[at].as_str()).collect();
         let term = |(at, value)| format!("{} {} {value}", key[at], if at < self.shared { "=" } else { ">" });
         let terms: Vec<_> = self.last.iter().take(self.shared + 1).enumerate().map(term).collect();
+        let shown = |(at, name): (usize, &String)| {
+            if self.exact.contains(&at) {
+                format!("tidemark.exact_text({name}) AS \"tidemark.text\"")
+            } else {
+                name.clone()
+            }
+        };
+        let columns = Vec::from_iter(columns.iter().enumerate().map(shown));
         let (columns, terms, key) = (columns.join(", "), terms.join(" AND "), key.join(", "));
         format!("SELECT {columns} FROM {name} WHERE {terms} ORDER BY {key} LIMIT {}", self.rows)
     }
