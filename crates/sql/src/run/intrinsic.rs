@@ -29,6 +29,7 @@ impl<'run> Machine<'run> {
         let sequence = match intrinsic.operation {
             Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
+            Operation::ExactText => return Ok(self.made(tidemark_value::wire::exact_text(&values[0]).into())?),
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
             Operation::Lock(call) => {
                 let number = |index: usize| values.get(index).and_then(Value::as_int);
@@ -219,7 +220,7 @@ impl<'run> Machine<'run> {
         Ok(Value::VOID)
     }
 
-    /// Adds to [`crate::catalog::ForeignKey::crossings`]. An owner that this cluster lacks has no rows, and is passed over.
+    /// Completes [`crate::catalog::ForeignKey::crossings`]. An owner that this cluster lacks has no rows, and is passed over.
     fn restore_crossings(&mut self, table: &str, key: &str, [parents, children]: [&[Value]; 2]) -> Result<Value> {
         self.spend(16 * parents.len())?;
         let owner = |name: &Value| self.access.placement().owner_named(name.as_str()?);
@@ -228,10 +229,8 @@ impl<'run> Machine<'run> {
         let mut catalog = Catalog::new(self.access);
         let mut table = Arc::unwrap_or_clone(catalog.existing_table(&parse_name(table)?)?);
         let missing = || fail(sqlstate::UNDEFINED_OBJECT, format!("foreign key \"{key:.63}\" does not exist"));
-        let crossings = &mut table.foreign_keys.iter_mut().find(|it| it.name == key).ok_or_else(missing)?.crossings;
-        crossings.extend(pairs.into_iter().filter(|(parent, child)| parent != child));
-        crossings.sort_unstable();
-        crossings.dedup();
+        let key = table.foreign_keys.iter_mut().find(|it| it.name == key).ok_or_else(missing)?;
+        key.complete_crossings(pairs, catalog.access.format());
         catalog.put_table(table)?;
         Ok(Value::VOID)
     }
