@@ -53,7 +53,7 @@ were being updated. That took 0.6 s of CPU at each node, or 0.45 µs a row, so t
 
 ## What is left
 
-- A member that is rebuilt from one that is wrong in another range, before that is found, makes a wrong majority.
+- A member that is rebuilt from one that is wrong in another range, before that is found, has the wrong rows too. The two [outvote nobody](bugs/rebuilt_member_makes_wrong_majority.md).
 - The schema is compared only within a site. [Change feeds](bugs/check_misses_wrong_feed.md) are compared as far back as both copies have them, and other records not at all.
 - A pass starts afresh when the whole site restarts, but [not under a new leader](bugs/new_leader_restarts_comparison.md). An alert fires if no pass has ended for three days.
 

@@ -9,7 +9,7 @@ A site's own deletions do not queue for it. In the late lane an insert needed th
 
 We first thought that an insert would have to wait at every fence in the fragment. Inserts at two members would then have waited for each other.
 
-**Cost.** An insert, or a scan that runs to the table's end, meets another member's deletion. If that member is lost meanwhile, inserts are refused as writes to the deleted row are.
+**Cost.** An insert, or a scan that runs to the table's end, meets another member's deletion. If that member is lost meanwhile, [some inserts are refused](lost_members_deletion_stops_all_inserts.md).
 A block that locks a row at the leader and then deletes it asks for a second fence. A last try fences the key in any case.
 
 **Test.** The script of this name.

@@ -8,6 +8,6 @@ timer. The manual said so, but nobody had counted that every restart of a leader
 
 **Fix.** A new leader waits once until each holder can see all that was committed before, or has been passed over, and logs that. It needs to know nothing of the waiting answers.
 
-**Left.** An answer still runs out its timer if it waits under `await_holders` or `await_standby`, or if the placement takes a step meanwhile.
+**Left.** An answer still runs out its timer if the placement takes a step meanwhile.
 
 **Test.** `a_new_leader_ends_the_wait_for_holders_that_the_last_one_began` in `simulator/tests/promises/replaced_plans.rs`, and the planted mistake `AnswerAtTakeOver`.

@@ -4,6 +4,8 @@
 
 **Cause.** The reader must come after the change, and with one lane a site has one clock, which follows its slowest copy.
 
-**What a fix needs.** Moving the clock past the far port's mark would make the plain bookings that read that port wait instead. So the reader needs a position ahead of the clock, as two lanes give. This has not been tried.
+**Why one lane has no fix.** Once the reader is answered, every later transaction at its site must come after it, and so after the change. One that reads the far port then needs that port's mark past the change.
+So either this reader waits for the far port, or the next plain booking does, which must be local. A position ahead of the clock would not help, since its answer waits for the present for the same reason.
+Only a far port that promises ahead of its time spares both, and that is what two lanes are. Its own writes would then wait for the lead, in networks that today have no wait at all.
 
 **Test.** The script of this name, which is expected to fail.

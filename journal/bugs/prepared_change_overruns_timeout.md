@@ -9,8 +9,9 @@ suspect, but it only moved the start of the script. With a timeout of 0.4 s, a s
 its deadline. The script had passed because a try happened to end near the timeout.
 
 **Fix.** The leader keeps the client's deadline, and makes the change void if that ends during the wait (`Delivery::clear`). The client gets a refusal, with no effect.
+The deadline is also logged with the change, in an optional field, so a new leader keeps to it (J62; `it_does_so_under_a_new_leader_too`).
 Answering from the gateway at the deadline would be simpler, but the outcome would be unknown.
 
-**What remains.** A change that has been proposed must still be decided, which takes a round trip. A new leader does not know the deadline, and waits the whole second.
+**What remains.** A change that has been proposed must still be decided, which takes a round trip.
 
 **Test.** `a_timeout_ends_a_try_that_waits_for_the_holder`, in `simulator/tests/promises/long_waits.rs`, tries nine timeouts. It fails without the fix.

@@ -13,6 +13,7 @@
 | `40003` | The manual says that such a write is never refused (C69). Every replan with a timeout under its furthest holder's round trip would end unknown, with no fault. |
 | None yet, as now | P50. It costs only time, so it is kept. |
 
-**What a fix needs.** A write with a short timeout would have to take its holders' assurances back before it commits. Their bookings would then wait for their clocks at each such write. This has not been tried.
+**Why no fix keeps the other promises.** A holder that books without asking must be allowed to for some time after a cut, and the writer cannot shorten that time once the cut has come. So a write with a shorter timeout would have to take its holders' assurances back before it commits, and be refused if it could not.
+Every write with a timeout under its furthest holder's round trip would then be refused with no fault, where `d253b174` commits it. The others would make their holders' plain bookings wait. Its manual says that the timeout does not cut this wait (C69).
 
 **Test.** The script of this name, which is expected to fail.

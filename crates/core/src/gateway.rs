@@ -234,7 +234,12 @@ impl Gateway {
                     self.note_decided(now, self.decided);
                 }
             }
-            outcome => self.answers.push(now, open.deadline, open.ticket, outcome, haste),
+            outcome => {
+                self.answers.push(now, open.deadline, open.ticket, outcome, haste);
+                if open.request.awaits_standby {
+                    self.answers.note_last_awaits_standby();
+                }
+            }
         }
     }
 
@@ -283,6 +288,10 @@ impl Gateway {
 
     pub fn note_spread_through(&mut self, tick: Tick) {
         self.answers.note_spread_through(tick);
+    }
+
+    pub fn note_shown_through(&mut self, tick: Tick, site: SiteId) {
+        self.answers.note_shown_through(tick, site, site == self.context.site);
     }
 
     /// The outcomes to give out with a view whose present is `present`.

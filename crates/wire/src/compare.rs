@@ -23,6 +23,9 @@ pub enum CompareMessage {
         question: u64,
         #[n(1)]
         answer: Answer,
+        /// The member whose store the sender's is a copy of, if it has not been found to agree with the others since.
+        #[n(2)]
+        copy_of: Option<u8>,
     },
     /// A majority of the receiver's site has given one digest, and the receiver gave another.
     #[n(2)]
@@ -60,6 +63,9 @@ pub struct Standing {
     pub disputed: Vec<Fragment>,
     #[n(2)]
     pub bookmark: Option<Box<Bookmark>>,
+    /// The time since a pass began in which all the members agreed on everything.
+    #[n(3)]
+    pub agreed_since: Option<Duration>,
 }
 
 /// How far the pass in the background has got, so that the next leader can go on with it.

@@ -11,8 +11,8 @@ use crate::change::{Adoption, FillChunk, Replacement};
 use crate::client::Outcome;
 use crate::conduct::Conduct;
 use crate::message::Origin;
-use crate::promises::Fence;
 use crate::promises::Marks;
+use crate::promises::{Fence, FenceId};
 use crate::schema::SchemaEvent;
 use crate::stream::{Item, ReseedChunk, Stamp, StreamId, StreamKey, StreamNumber, Tenure, Update};
 use crate::traffic::LaneChoice;
@@ -193,6 +193,23 @@ pub enum Event {
     /// As [`Self::Spread`], but these sites have confirmed it too, and only have a node or a copy that lacks it. From format 11.
     #[n(79)]
     SpreadButForNodes(#[n(0)] Position, #[n(1)] Vec<SiteId>),
+    /// Every node of this site, which may be the site itself, shows what has been committed up to this tick. It is to
+    /// [`Self::Spread`]'s list what [`Self::SpreadThrough`] is to its wait. From format 11.
+    #[n(86)]
+    ShownThrough(#[n(0)] Tick, #[n(1)] SiteId),
+    /// New rows of the fragment start above `number`, and so above any that `writer` can have deleted behind this fence. The fence
+    /// therefore no longer keeps other rows from being made. From format 11.
+    #[n(87)]
+    AllowForDeletion {
+        #[n(0)]
+        writer: SiteId,
+        #[n(1)]
+        fence: FenceId,
+        #[n(2)]
+        fragment: Fragment,
+        #[n(3)]
+        number: u64,
+    },
     #[cfg(feature = "next-format")]
     #[n(199)]
     Rehearse,

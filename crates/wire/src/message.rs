@@ -140,6 +140,12 @@ pub struct Ping {
     /// What the sender's writers read of the receiver's late tables, and would like it to [watch](Assurance::watched).
     #[n(23)]
     pub wishes: Option<Vec<(TableId, Summary)>>,
+    /// The sender's site has answered no write above this tick that other sites' writers may read. Nor is any above `time`.
+    #[n(24)]
+    pub answered_through: Option<Tick>,
+    /// Asks to be echoed at once.
+    #[cbor(n(25), default)]
+    pub is_question: bool,
 }
 
 /// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.

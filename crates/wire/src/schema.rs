@@ -100,6 +100,9 @@ pub enum SchemaEvent {
         proposal: Attested,
         #[n(1)]
         rows: Update,
+        /// When its client's own timeout ends, in the time that the sites share.
+        #[n(2)]
+        timeout_at: Option<Tick>,
     },
     #[n(1)]
     Promise(#[n(0)] Ballot),
@@ -219,7 +222,7 @@ impl SchemaEvent {
     /// Roughly what it adds to an entry.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Prepare { proposal, rows } => proposal.change.bytes() + rows.bytes(),
+            Self::Prepare { proposal, rows, .. } => proposal.change.bytes() + rows.bytes(),
             Self::Promise(_) | Self::Demote(_) => 0,
             Self::Fence(_, fence) => fence.keys.iter().map(|span| span.start.len() + span.end.len()).sum(),
             Self::Accept(_, it) | Self::Adopt(it) => it.change.bytes(),

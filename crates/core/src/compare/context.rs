@@ -33,6 +33,8 @@ pub(crate) enum Effect {
     Propose(Event),
     /// This node's store is wrong, for this reason.
     Outvoted(String),
+    /// All of this node's store has been found to agree with all the other members'.
+    Agreed,
 }
 
 /// Counts on from a random number, so that a late answer to an earlier run of this node matches no question.

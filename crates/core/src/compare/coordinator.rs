@@ -33,6 +33,8 @@ pub(super) struct Coordinator {
     /// When the members were last told how things stand. `None` if that has changed since.
     told_at: Option<Moment>,
     last_check: Option<CheckReport>,
+    /// When the last pass began in which all the members agreed on everything.
+    agreed_since: Option<Moment>,
 }
 
 /// One comparison of all that the site holds.
@@ -51,6 +53,8 @@ struct Pass {
     differing: BTreeMap<Fragment, KeptCopy>,
     /// The owners of which some range could not be compared with their writer's.
     owners_not_compared: BTreeSet<OwnerId>,
+    /// When it began, if this leader has seen all the members agree on everything since.
+    agreed_since: Option<Moment>,
 }
 
 impl Coordinator {
@@ -66,6 +70,7 @@ impl Coordinator {
             disputed: standing.disputed.into_iter().collect(),
             told_at: Some(node.now),
             last_check: None,
+            agreed_since: None,
         }
     }
 
@@ -75,9 +80,9 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: Answer) {
+    pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, (answer, copy_of): (Answer, Option<u8>)) {
         for walk in self.pass.iter_mut().flat_map(|pass| &mut pass.walks) {
-            walk.handle_answer(now, from, question, &answer);
+            walk.handle_answer(now, from, question, &answer, copy_of);
         }
     }
 
@@ -116,7 +121,13 @@ impl Coordinator {
         let found = self.pass.iter().flat_map(|pass| pass.disputed.difference(&self.disputed));
         let held = self.disputed.iter().chain(found).filter(|&&it| node.context().holding(it).is_some());
         let bookmark = self.pass.as_ref().map_or_else(|| self.bookmark.clone(), Pass::bookmark);
-        Standing { age: age.saturating_add(node.now.since(at)), disputed: held.copied().collect(), bookmark }
+        let agreed_since = self.agreed_since.map(|at| node.now.since(at));
+        Standing {
+            age: age.saturating_add(node.now.since(at)),
+            disputed: held.copied().collect(),
+            bookmark,
+            agreed_since,
+        }
     }
 
     /// It tells its own node too, which may lead again.
@@ -145,6 +156,7 @@ impl Coordinator {
         if tuning.upkeep.compare_rows_per_second > 0 {
             self.next_pass_at = node.now + tuning.upkeep.compare_interval;
         }
+        self.agreed_since = pass.agreed_since.or(self.agreed_since);
         (self.disputed, self.told_at) = (pass.disputed, None);
         let CheckReport { rows, mismatches, not_compared, .. } = &pass.report;
         tracing::debug!(rows, mismatches = mismatches.len(), ?not_compared, "compared this site's copies");
@@ -166,6 +178,7 @@ impl Pass {
             disputed: BTreeSet::new(),
             differing: BTreeMap::new(),
             owners_not_compared: BTreeSet::new(),
+            agreed_since: Some(node.now),
         }
     }
 
@@ -173,6 +186,7 @@ impl Pass {
         let mut pass = Self::new(node, None);
         let done = pass.walks.len().checked_sub(bookmark.walks_left as usize).filter(|_| pass.step == bookmark.step)?;
         pass.walks.drain(..done);
+        pass.agreed_since = None;
         pass.disputed.extend(bookmark.disputed);
         pass.report.not_compared.extend(bookmark.not_compared);
         pass.walks.first_mut()?.skip_to(node.context(), bookmark.place).then_some(pass)
@@ -226,6 +240,7 @@ impl Pass {
 
     fn note(&mut self, node: NodeState, fragment: Fragment, finding: Finding, effects: &mut Vec<Effect>) {
         let (context, placement) = (node.context(), node.context().placement());
+        self.agreed_since.take_if(|_| !matches!(finding, Finding::WriterNotCompared(_) | Finding::Differs { .. }));
         let mismatch = match finding {
             Finding::MemberNotCompared(member) => {
                 self.report.not_compared.insert(placement.node_name(member));

@@ -15,7 +15,9 @@
 //! | Members differ, and no digest has a majority. | It is reported. Nobody is taken to be wrong. |
 //! | The site's majority differs from the owner's. | Either may be right. The site logs a `KeptCopy`, which keeps its rows as they were until an operator releases them. |
 //!
-//! Apart from kept copies nothing here is durable, and no transaction waits for any of it.
+//! A store that came as a snapshot has its source's faults. So until a pass has found all members to agree, those two outvote nobody.
+//!
+//! Apart from that and from kept copies nothing here is durable, and no transaction waits for any of it.
 
 mod context;
 mod coordinator;
@@ -42,13 +44,25 @@ pub(crate) struct Comparison {
     /// The last that a coordinator said, and when; or else when this node started. It outlives elections, which would
     /// otherwise silence the alerts that depend on it.
     standing: Option<(Moment, Standing)>,
+    /// Since when this run of the node has had its store.
+    store_since: Option<Moment>,
     responder: Responder,
     question_ids: QuestionIds,
 }
 
 impl Comparison {
     pub fn new(random: u64) -> Self {
-        Self { coordinator: None, standing: None, responder: Responder::default(), question_ids: QuestionIds(random) }
+        Self {
+            coordinator: None,
+            standing: None,
+            store_since: None,
+            responder: Responder::default(),
+            question_ids: QuestionIds(random),
+        }
+    }
+
+    pub fn note_store_replaced(&mut self) {
+        self.store_since = None;
     }
 
     pub fn handle_message(
@@ -64,12 +78,15 @@ impl Comparison {
                 self.responder.handle_question(node, from, question, Some(verdict), effects);
             }
             CompareMessage::Standing(standing) if from.site == node.id.site => {
+                if self.store_since.zip(standing.agreed_since).is_some_and(|(at, age)| node.now.since(at) >= age) {
+                    effects.push(Effect::Agreed);
+                }
                 self.standing = Some((node.now, standing));
             }
             CompareMessage::Outvoted(..) | CompareMessage::Standing(_) => {}
-            CompareMessage::Answer { question, answer } => {
+            CompareMessage::Answer { question, answer, copy_of } => {
                 if let Some(coordinator) = &mut self.coordinator {
-                    coordinator.handle_answer(node.now, from, question, answer);
+                    coordinator.handle_answer(node.now, from, question, (answer, copy_of));
                 }
             }
         }
@@ -93,6 +110,7 @@ impl Comparison {
     }
 
     pub fn poll(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
+        self.store_since.get_or_insert(node.now);
         self.responder.poll(node, effects);
         let standing = self.standing.get_or_insert_with(|| (node.now, Standing::default()));
         if node.is_leading && node.is_serving {

@@ -47,7 +47,7 @@ impl Responder {
             let patience = node.context().tuning.timeouts.wait_max + node.context().plan.lag(node.id.site);
             self.try_to_start(node, task, node.now + patience, effects);
         } else {
-            reply(task, Answer::Unavailable, effects);
+            reply(node, task, Answer::Unavailable, effects);
         }
     }
 
@@ -60,7 +60,7 @@ impl Responder {
         self.jobs_running -= 1;
         // What was read from a store that has been replaced since says nothing about this node.
         if !node.is_serving || !Arc::ptr_eq(&view.readers, &node.view.readers) {
-            reply(task, Answer::Unavailable, effects);
+            reply(node, task, Answer::Unavailable, effects);
             return Ok(());
         }
         // A pin keeps neither dropped tables nor expired request ids, so these may have gone while the job was reading.
@@ -80,7 +80,7 @@ impl Responder {
                 self.accept_being_outvoted(node, fragment, effects);
             }
         }
-        reply(task, answer, effects);
+        reply(node, task, answer, effects);
         Ok(())
     }
 
@@ -118,7 +118,7 @@ impl Responder {
             }
             self.waiting.push((task, deadline));
         } else {
-            reply(task, Answer::Unavailable, effects);
+            reply(node, task, Answer::Unavailable, effects);
         }
     }
 
@@ -150,8 +150,9 @@ fn is_complete(view: &View, fragment: Fragment, at: Position) -> bool {
 }
 
 /// Whoever says that this node is outvoted wants no answer.
-fn reply(task: Task, answer: Answer, effects: &mut Vec<Effect>) {
+fn reply(node: NodeState, task: Task, answer: Answer, effects: &mut Vec<Effect>) {
     if task.verdict.is_none() {
-        effects.push(Effect::Send(task.asker, CompareMessage::Answer { question: task.question.id, answer }));
+        let copy_of = node.site.lineage.filter(|&member| member != node.id.member);
+        effects.push(Effect::Send(task.asker, CompareMessage::Answer { question: task.question.id, answer, copy_of }));
     }
 }

@@ -60,6 +60,8 @@ pub(super) struct Walk {
 struct Round {
     question: Question,
     answers: BTreeMap<NodeId, Option<Answer>>,
+    /// Those whose stores are unchecked copies, each with the member that it has its store from.
+    copies: BTreeMap<NodeId, u8>,
     timeout_at: Moment,
 }
 
@@ -206,10 +208,15 @@ impl Walk {
         let round_trip = self.writer.map_or(Duration::ZERO, |writer| context.plan.round_trip(node.id.site, writer));
         // A node may wait for its copy to become complete, and then as long again for its disk.
         let lag = context.plan.lag(self.writer.unwrap_or(node.id.site)).max(context.plan.lag(node.id.site));
-        Round { question, answers, timeout_at: node.now + 2 * context.tuning.timeouts.wait_max + lag + round_trip }
+        Round {
+            question,
+            answers,
+            copies: BTreeMap::new(),
+            timeout_at: node.now + 2 * context.tuning.timeouts.wait_max + lag + round_trip,
+        }
     }
 
-    pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: &Answer) {
+    pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: &Answer, copy_of: Option<u8>) {
         if is_informative(answer) {
             self.unresponsive.remove(&from);
         }
@@ -217,6 +224,7 @@ impl Walk {
         let Some(round) = rounds.find(|round| round.question.id == question) else { return };
         if let Some(slot) = round.answers.get_mut(&from).filter(|_| round.question.admits(answer)) {
             slot.get_or_insert_with(|| answer.clone());
+            round.copies.extend(copy_of.map(|source| (from, source)));
         }
         if self.round.as_ref().is_some_and(|round| round.is_answered(&self.unresponsive)) {
             self.due_at = now;
@@ -392,6 +400,12 @@ impl Round {
         self.digests().filter(move |(node, _)| node.site == site).map(|(_, digest)| digest)
     }
 
+    /// Whether any two of the members of `site` that gave `digest` have come by their rows apart.
+    fn is_corroborated(&self, site: SiteId, digest: &Digest) -> bool {
+        let voters = self.digests().filter(|&(node, other)| node.site == site && other == digest);
+        BTreeSet::from_iter(voters.map(|(node, _)| self.copies.get(&node).copied().unwrap_or(node.member))).len() > 1
+    }
+
     /// The digest that more than half of all of a site's members have given, whether or not the rest have answered.
     fn majority(&self, placement: &Placement, site: SiteId) -> Option<&Digest> {
         let votes_for = |digest: &Digest| self.digests_from(site).filter(|&other| other == digest).count();
@@ -406,17 +420,18 @@ fn is_informative(answer: &Answer) -> bool {
 /// All that keeps a round from showing that every copy is the same.
 fn judge(placement: &Placement, site: SiteId, writer: Option<SiteId>, round: &Round) -> Vec<Finding> {
     let (agreed, mut findings) = (round.majority(placement, site), Vec::new());
+    let decisive = agreed.filter(|agreed| round.is_corroborated(site, agreed));
     for member in placement.nodes(site) {
         match round.digest_of(member) {
             None => findings.push(Finding::MemberNotCompared(member)),
-            Some(digest) if agreed.is_some_and(|agreed| agreed != digest) => {
+            Some(digest) if decisive.is_some_and(|agreed| agreed != digest) => {
                 findings.push(Finding::Outvoted(member));
             }
             Some(_) => {}
         }
     }
     let first = round.digests_from(site).next();
-    if agreed.is_none() && round.digests_from(site).any(|digest| Some(digest) != first) {
+    if decisive.is_none() && round.digests_from(site).any(|digest| Some(digest) != first) {
         findings.push(Finding::Disputed);
     }
     if let Some(writer) = writer {

@@ -34,6 +34,10 @@ struct Held {
     is_spreading: bool,
     /// Whether a new leader waits for all the sites that it waits for.
     is_heritable: bool,
+    /// Whether a new leader has said that no other site's writers can miss it.
+    is_known_to_writers: bool,
+    /// If so, that it names its own site may mean that some of its rows have no standby.
+    awaits_standby: bool,
     spreads_until: Moment,
     /// When it stops waiting for the holders and for the margin.
     deadline: Moment,
@@ -72,7 +76,7 @@ impl Answers {
         // The leader's word on the holders comes within a wait, and takes a moment to pass through the log.
         let latest = now + self.wait_max;
         // That word is worth waiting for only if it may spare the client a warning.
-        let may_warn = matches!(&outcome, Outcome::Finished(finished) if !finished.absent.is_empty());
+        let may_warn = may_warn(&outcome);
         let spreads_until = if may_warn { latest + self.wait_max / 8 } else { now + holders_wait };
         let deadline = if is_spreading { spreads_until } else { due.clamp(now + self.wait_max / 2, latest) };
         self.new.push(Held {
@@ -81,7 +85,9 @@ impl Answers {
             position,
             awaited: position,
             is_spreading,
-            is_heritable: !may_warn,
+            is_heritable: !may_warn || !position.is_prepared(),
+            is_known_to_writers: false,
+            awaits_standby: false,
             spreads_until,
             deadline,
             due,
@@ -95,6 +101,12 @@ impl Answers {
         }
     }
 
+    pub fn note_last_awaits_standby(&mut self) {
+        if let Some(held) = self.new.last_mut() {
+            held.awaits_standby = true;
+        }
+    }
+
     pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>, is_at_each_site: bool) {
         for held in self.new.iter_mut().chain(&mut self.waiting).filter(|held| held.position == position) {
             held.is_spreading = false;
@@ -105,8 +117,23 @@ impl Answers {
     }
 
     pub fn note_spread_through(&mut self, tick: Tick) {
-        for held in self.new.iter_mut().chain(&mut self.waiting).filter(|held| held.is_heritable) {
-            held.is_spreading &= held.position.tick > tick;
+        self.inherit(tick, |held| held.is_known_to_writers = true);
+    }
+
+    pub fn note_shown_through(&mut self, tick: Tick, site: SiteId, is_own: bool) {
+        self.inherit(tick, |held| {
+            if let Outcome::Finished(finished) = &mut held.outcome {
+                finished.absent.retain(|&absent| absent != site || is_own && held.awaits_standby);
+            }
+        });
+    }
+
+    /// Takes in a new leader's word on all that was committed up to `tick`.
+    fn inherit(&mut self, tick: Tick, note: impl Fn(&mut Held)) {
+        let all = self.new.iter_mut().chain(&mut self.waiting);
+        for held in all.filter(|held| held.is_spreading && held.is_heritable && held.position.tick <= tick) {
+            note(held);
+            held.is_spreading = !held.is_known_to_writers || may_warn(&held.outcome);
         }
     }
 
@@ -143,6 +170,10 @@ impl Answers {
         let answer = |held: Held| if is_early(&held) { (held.ticket, Outcome::Unknown) } else { held.answer() };
         self.waiting.extract_if(.., is_overdue).map(answer).collect()
     }
+}
+
+fn may_warn(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Finished(finished) if !finished.absent.is_empty())
 }
 
 impl Held {

@@ -6,6 +6,7 @@ mod clock_offset;
 mod interest;
 mod pings;
 mod proof;
+mod questions;
 pub(super) mod watches;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use tidemark_wire::message::Assurance;
 use tidemark_wire::schema::ChangeNumber;
 
 use self::clock_offset::ClockOffset;
+use self::questions::Questions;
 use super::contacts::interest::Interest;
 use crate::Term;
 use crate::context::Context;
@@ -34,6 +36,8 @@ pub(super) struct Contacts {
     /// Those to ping in the next poll, and those that must be pinged between beats.
     due: BTreeSet<SiteId>,
     far: Vec<SiteId>,
+    /// Those to which a [question](questions) must go, and when it may.
+    unasked: BTreeMap<SiteId, Moment>,
     interest: Interest,
     assurances: Assurances,
     /// When this node last woke from a pause.
@@ -83,6 +87,7 @@ struct Contact {
     /// The runs that have needed it as an eager peer. The count fades at each beat.
     recent_writes: f32,
     assurances: Exchanged,
+    questions: Questions,
 }
 
 /// The writer's side of [`assurances`], for all its holders.
@@ -178,8 +183,8 @@ impl Contacts {
             watches: Watches::new(inherited_until),
         };
         let neighbours = context.plan.neighbours(context.site);
-        let (sites, due, far, interest, woke_at) = Default::default();
-        let mut contacts = Self { context, term, sites, due, far, interest, assurances: given, woke_at };
+        let (sites, due, far, unasked, interest, woke_at) = Default::default();
+        let mut contacts = Self { context, term, sites, due, far, unasked, interest, assurances: given, woke_at };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);
@@ -197,6 +202,7 @@ impl Contacts {
         self.sites.retain(|&site, _| context.placement().has_site(site));
         self.due.retain(|&site| context.placement().has_site(site));
         self.far.clear();
+        self.unasked.retain(|&site, _| context.placement().has_site(site));
         self.interest.retain(|fragment| context.holding(fragment).is_some());
         self.context = context;
         for contact in self.sites.values_mut() {

@@ -31,9 +31,8 @@ use tidemark_consensus::Incarnation;
 use tidemark_wire::change::Step;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::message::{GatewayMessage, Origin, Ping};
-use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, Content, SchemaMessage};
-use tidemark_wire::stream::{Notice, Record, StreamId};
+use tidemark_wire::stream::{Record, StreamId};
 
 use self::commit::deduplicator::{Deduplicator, Sorted};
 use self::commit::environment::Environment;
@@ -111,11 +110,7 @@ impl Leader {
         {
             pending.record(Event::NameKeeper(keeper));
         }
-        let fenced: Sites =
-            state.outbox.holders.iter().filter(|(_, it)| it.has_fences).map(|(&site, _)| site).collect();
-        if !fenced.is_empty() || !state.frontier.own.fences.is_empty() {
-            pending.give_notice(fenced, Notice::LiftAll);
-        }
+        outages::lift_earlier_fences(&context, state, &mut pending);
         pending.discard_abandoned_pieces();
         pending.close_all_intents();
         let clocks = Clocks::new(context.clone(), now, time, &pending.frontier);
@@ -129,11 +124,10 @@ impl Leader {
             schema: SchemaAgreement::new(context.clone(), term, now, adopted),
             oversized_writers: Default::default(),
             recognition: Recognition::new(context.clone(), now, &pending.frontier),
-            pending,
             contacts: Contacts::new(context.clone(), term, now, state.frontier.clock(Lane::Early)),
             sender: Sender::new(context.clone(), term),
-            scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted)
-                .taking_over(state.frontier.clock(Lane::Early)),
+            scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted).taking_over(&pending.frontier),
+            pending,
             clocks,
             decider: Decider::new(context.clone()),
             reporting: Reporting::default(),
@@ -465,6 +459,7 @@ impl Leader {
         let (now, replica) = (host.now, host.replica);
         let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
+        self.wake_at = self.wake_at.min(self.contacts.next_question_at(now));
         self.wake_at =
             self.wake_at.min(self.fills.poll(host, &self.contacts, &self.sender, self.scheduler.has_work())?);
         self.wake_at = self.wake_at.min(if has_more {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Lane, Moment, Position, Rank, Reservation, SiteId, Span};
+use tidemark_base::{Fragment, Lane, Moment, Position, Rank, Reservation, SiteId, Span, Tick};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::Manifest;
@@ -169,10 +169,10 @@ impl Pending {
     }
 
     /// Logs a transaction that changes the schema. Nobody may read the spans in `held` until it is decided.
-    pub fn prepare(&mut self, proposal: Attested, rows: Update, held: Vec<Span>) {
+    pub fn prepare(&mut self, proposal: Attested, rows: Update, held: Vec<Span>, timeout_at: Option<Tick>) {
         let held = PreparedRows { position: rows.position, spans: held.into() };
         self.await_outcome(rows.position);
-        self.record(Event::Schema(SchemaEvent::Prepare { proposal, rows }));
+        self.record(Event::Schema(SchemaEvent::Prepare { proposal, rows, timeout_at }));
         if !held.spans.is_empty() {
             self.give_notice(self.holders_of(&held), Notice::Prepare(held));
         }

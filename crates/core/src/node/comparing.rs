@@ -54,6 +54,7 @@ impl Node {
                 Effect::Send(to, message) => self.outbox.push(Output::send(to, Body::Compare(message))),
                 Effect::Digest(job) => self.outbox.push(Output::Digest(job)),
                 Effect::Propose(event) => self.leader.as_mut().expect("only a leader coordinates").propose(event),
+                Effect::Agreed => self.replica.state.lineage = Some(self.id.member),
                 Effect::Outvoted(reason) => self.note_outvoted(reason)?,
             }
         }

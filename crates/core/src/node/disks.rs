@@ -148,6 +148,7 @@ impl Node {
             Replacement::Empty => drop(self.storage.set_aside.insert(Part::Store)),
         }
         self.consensus.store_replaced(applied);
+        self.comparison.note_store_replaced();
         if applied.index >= self.storage.outvoted_at.index {
             // So that no other member is sent those entries either.
             self.consensus.note_log_damage(self.storage.outvoted_at.index);

@@ -404,6 +404,7 @@ impl Node {
 
     fn apply(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let mut batch = Batch::default();
+        self.replica.state.lineage.get_or_insert(self.id.member);
         for LogEntry { id, data } in self.entries_to_apply() {
             let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id)) {
                 Some(events) => events,
@@ -466,6 +467,7 @@ impl Node {
                 self.gateway.note_answer_part(origin.sequence, *offset, part);
             }
             Event::SpreadThrough(tick) => self.gateway.note_spread_through(*tick),
+            Event::ShownThrough(tick, site) => self.gateway.note_shown_through(*tick, *site),
             Event::Spread(position, absent) => self.gateway.note_spread(*position, absent.as_deref(), false),
             Event::SpreadButForNodes(position, sites) => self.gateway.note_spread(*position, Some(sites), true),
             Event::Schema(SchemaEvent::Adopt(decided)) => self.gateway.note_adopted(now, &decided.change),

@@ -106,6 +106,7 @@ impl Rewritten {
             | Event::Conclude { .. }
             | Event::Spread(..)
             | Event::SpreadThrough(_)
+            | Event::ShownThrough(..)
             | Event::SpreadButForNodes(..)
             | Event::CollectGarbage(_) => {}
             Event::Publish(_) | Event::Receive { .. } if index <= self.noted_through => {

@@ -35,7 +35,7 @@ pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
-pub(crate) use self::numbering::{Numbering, deletions_key, is_deletions_key};
+pub(crate) use self::numbering::{HEADROOM, Numbering, deletions_key, is_deletions_key};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
 pub(crate) use self::receipts::receipt_for_restored;

@@ -11,7 +11,7 @@ use tidemark_base::{Fragment, LayoutId, Placement};
 use crate::site::Frontier;
 
 /// More than the deletions during one run are likely to add.
-const HEADROOM: u64 = 1 << 20;
+pub(crate) const HEADROOM: u64 = 1 << 20;
 /// It sorts after the rows, so that few scans meet it. A row whose key began so would only wait more often.
 const DELETIONS: [u8; 32] = [u8::MAX; 32];
 

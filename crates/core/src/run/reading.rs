@@ -211,6 +211,12 @@ impl Run<'_> {
         (page.covered == span).then_some(last.unwrap_or(Position::MIN))
     }
 
+    /// The highest `_version` in `span`, unless that has too many rows to look at.
+    pub(crate) fn highest_number(&self, span: &Span) -> Option<u64> {
+        let page = self.rows.scan(span, self.at, Direction::Forward, usize::MAX).ok()?;
+        (page.covered == *span).then(|| page.versions.iter().map(|(_, version)| version.number).max().unwrap_or(0))
+    }
+
     /// The values that `key` has had, newest first, down to the first whose position is not `is_news`. `None` is for a time
     /// at which it had no row, or one that cannot be read.
     pub(crate) fn values_since(&self, key: &[u8], is_news: impl Fn(Position) -> bool) -> Vec<Option<Bytes>> {

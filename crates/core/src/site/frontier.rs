@@ -20,6 +20,7 @@ use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::{Item, Notice, ReseedChunk, StreamId, StreamNumber, Update};
 use tidemark_wire::traffic::LaneChoice;
 
+use super::asked::AskedFences;
 use super::inboxes::{Inbox, Inboxes};
 use super::keeping::Keeping;
 use super::new_copies::NewCopies;
@@ -27,6 +28,7 @@ use super::notices::{Holder, take_grant, take_own_notice};
 use super::placing::{is_emptied, is_purged, starts_joining};
 use super::schema::SchemaState;
 use crate::rules::{Obstacle, Read, prepared_obstacle, read_rule};
+use crate::run::is_deletions_key;
 use crate::{DiskError, Refusal, Retention, Store, Version};
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -65,6 +67,9 @@ pub(crate) struct Frontier {
     /// The fragments in which receipts of each other site have come.
     #[n(20)]
     receipts: Option<Receipts>,
+    /// Kept from the first moment, in format 11, at which the site is known to have no fence anywhere.
+    #[n(22)]
+    pub asked: Option<AskedFences>,
     /// The versions of every row of the schema that a read may need, oldest first. The store has them all.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
@@ -105,6 +110,7 @@ impl Frontier {
             is_changing: false,
             keeping: Keeping::default(),
             receipts: None,
+            asked: None,
             deleted: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
@@ -296,10 +302,7 @@ impl Frontier {
     /// Takes in an event. The grants that it makes are added to `grants`.
     pub fn apply(&mut self, placement: &Placement, event: &Event, grants: &mut Vec<Item>) {
         match event {
-            Event::Found(stream_id, format) => {
-                self.stream_id = self.stream_id.or(Some(*stream_id));
-                Arc::make_mut(&mut self.changes).begin_in(*format);
-            }
+            Event::Found(stream_id, format) => self.found(*stream_id, *format),
             Event::BeginWith(_) => self.early.rank = placement.rank(self.site),
             Event::NameKeeper(keeper) => self.keeping.begin(*keeper),
             Event::Advance(tick) => self.advance(*tick, placement.rank(self.site)),
@@ -317,9 +320,12 @@ impl Frontier {
             // It took its position when it was prepared.
             Event::Publish(Item::Update(update)) if update.position.is_prepared() => {}
             Event::Publish(Item::Update(update)) => self.note_own_commit(update.position),
-            Event::Publish(Item::Notice { notice, rank, .. }) => self.note_own_notice(placement, *rank, notice),
+            Event::Publish(Item::Notice { to, notice, rank }) => self.note_own_notice(placement, to, *rank, notice),
             Event::Suspend { peer, is_suspended: true } => self.suspended.push(*peer),
             Event::Suspend { peer, is_suspended: false } => self.suspended.retain(|other| other != peer),
+            &Event::AllowForDeletion { writer, fence, fragment, number } => {
+                self.allow_for_deletion(writer, fence, fragment, number)
+            }
             Event::Schema(event) => {
                 if let SchemaEvent::Prepare { rows, .. } = event {
                     self.note_own_commit(rows.position);
@@ -513,7 +519,33 @@ impl Frontier {
         (marks.late, marks.summary) = (clock.previous(), summary.max(clock.previous()));
     }
 
-    fn note_own_notice(&mut self, placement: &Placement, rank: Rank, notice: &Notice) {
+    fn found(&mut self, stream_id: StreamId, format: Option<tidemark_base::Format>) {
+        self.stream_id = self.stream_id.or(Some(stream_id));
+        Arc::make_mut(&mut self.changes).begin_in(format);
+        // No node has served yet.
+        if format.is_some() {
+            self.note_no_fences();
+        }
+    }
+
+    fn allow_for_deletion(&mut self, writer: SiteId, fence: FenceId, fragment: Fragment, number: u64) {
+        self.skip_version_numbers(fragment, number.saturating_sub(self.first_version_number(fragment) - 1));
+        let fences = Arc::make_mut(&mut self.inboxes.get_mut(writer).promises.fences);
+        for fence in fences.iter_mut().filter(|it| it.id == fence) {
+            let stays = |span: &&Span| span.fragment() != fragment || !is_deletions_key(&span.start);
+            fence.spans = fence.spans.iter().filter(stays).cloned().collect();
+        }
+    }
+
+    fn note_no_fences(&mut self) {
+        self.asked = (self.changes.course.format >= tidemark_base::Format::ELEVEN).then(AskedFences::default);
+    }
+
+    fn note_own_notice(&mut self, placement: &Placement, to: &Sites, rank: Rank, notice: &Notice) {
+        match notice {
+            Notice::LiftAll => self.note_no_fences(),
+            _ => self.asked.iter_mut().for_each(|asked| asked.note_own_notice(to, rank, notice)),
+        }
         match notice {
             Notice::Witnessing(said) => {
                 self.take_witnessing(placement, (self.site, StreamNumber(0)), said, &mut Vec::new())
@@ -548,6 +580,7 @@ impl Frontier {
             }
             Item::Notice { notice: Notice::Grant { fence, start }, .. } => {
                 take_grant(&mut self.own, writer, *fence, start.tick);
+                self.asked.iter_mut().for_each(|asked| asked.raise(*fence, *start, Some(writer)));
             }
             Item::Notice { notice, rank, .. } => {
                 Holder { site: self.site, placement, position: self.early, grants }.take_notice(

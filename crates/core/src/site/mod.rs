@@ -3,6 +3,7 @@
 //! Applying an entry is deterministic and reads no disk, and its writes can be made twice without harm. So the state
 //! is saved in the store only now and then, usually when the site is tidied, and a restart replays the log from there.
 
+mod asked;
 mod course;
 mod feed;
 mod feed_reader;
@@ -75,6 +76,9 @@ pub(crate) struct SiteState {
     reclaimed: BTreeSet<TableId>,
     #[n(9)]
     pub placing: Placing,
+    /// The member whose store this is, or is an unchecked copy of. It alone differs between members: see [`crate::compare`].
+    #[n(12)]
+    pub lineage: Option<u8>,
     #[cfg(feature = "next-format")]
     #[n(20)]
     rehearsals: Option<u64>,
@@ -88,6 +92,7 @@ impl SiteState {
             applied: EntryId::default(),
             frontier: Frontier::new(site, placement.rank(site)),
             placing: Placing::default(),
+            lineage: None,
             tails: Tails::default(),
             outbox: Outbox::default(),
             feed: Feed::default(),

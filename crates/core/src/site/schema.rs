@@ -36,6 +36,9 @@ pub(crate) struct SchemaState {
     /// This site's proposal for the next change, and the rows that commit with it.
     #[n(3)]
     pub prepared: Option<(Attested, Update)>,
+    /// When the client of its last proposal ceases to wait.
+    #[n(12)]
+    pub timeout_at: Option<Tick>,
     /// Each site's latest fence for the next change, with the last tick before its start. A withdrawal is kept too, so that a
     /// request which comes late cannot bring the fence back.
     #[cbor(n(4), default)]
@@ -83,7 +86,8 @@ impl SchemaState {
     /// `reached` is the last tick at which anything may have run on the strength of the schema so far.
     pub fn apply(&mut self, event: &SchemaEvent, reached: Tick) {
         match event {
-            SchemaEvent::Prepare { proposal, rows } => {
+            SchemaEvent::Prepare { proposal, rows, timeout_at } => {
+                self.timeout_at = *timeout_at;
                 assert!(self.may_be_next(&proposal.change), "a proposal follows the last change that was adopted");
                 let earlier = self.prepared.replace((proposal.clone(), rows.clone()));
                 assert!(earlier.is_none(), "a site has one proposal at a time");

@@ -145,6 +145,51 @@ fn without_a_majority_against_it_no_member_is_taken_to_be_wrong() -> Script {
     simulation.finish().map(drop)
 }
 
+/// Has a member rebuilt from its leader's store, which is then the only one to have agreed with it.
+fn rebuild(simulation: &mut Simulation, node: NodeId) -> Script {
+    let Place::Fixed(notes) = simulation.place("notes", "TOP") else { unreachable!() };
+    simulation.inject(Fault::ChangeRow(node, notes, RowChange::Invented))?;
+    simulation.check_copies(TOP, false)?;
+    simulation.run_for(millis(3000))?;
+    assert_eq!(times_outvoted(simulation, node), 1);
+    Ok(())
+}
+
+#[test]
+fn a_wrong_member_and_one_that_was_rebuilt_from_it_do_not_outvote_the_third() -> Script {
+    let (mut simulation, berths, fragment) = start_with_berths(mix())?;
+    let [wrong, rebuilt, sound] = simulation.roles(TOP);
+    [wrong, sound].into_iter().try_for_each(|node| simulation.inject(Fault::HangSnapshots(node, true)))?;
+    rebuild(&mut simulation, rebuilt)?;
+    simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Lost))?;
+    simulation.inject(Fault::HangSnapshots(wrong, false))?;
+    assert!(simulation.run_until(millis(60_000), |it| it.status(rebuilt).unwrap().serving)?);
+    simulation.run_for(millis(1000))?;
+    assert_eq!(keys(&simulation.scan(rebuilt, berths)), [1, 2, 3, 4]);
+    for _ in 0..2 {
+        let kinds = Vec::from_iter(simulation.check_copies(TOP, false)?.mismatches.into_iter().map(|it| it.kind));
+        assert_eq!(kinds, [MismatchKind::Disputed { site: "TOP".into() }]);
+        simulation.inject(Fault::Kill(rebuilt))?;
+        simulation.inject(Fault::Start(rebuilt, Return::Intact))?;
+        simulation.run_for(millis(5000))?;
+        assert_eq!(keys(&simulation.scan(sound, berths)), [0, 1, 2, 3, 4]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rebuilt_member_has_a_vote_of_its_own_once_all_have_agreed() -> Script {
+    let (mut simulation, _, fragment) = start_with_berths(mix())?;
+    let [_, rebuilt, wrong] = simulation.roles(TOP);
+    rebuild(&mut simulation, rebuilt)?;
+    assert!(simulation.check_copies(TOP, false)?.mismatches.is_empty());
+    simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Lost))?;
+    simulation.check_copies(TOP, false)?;
+    simulation.settle()?;
+    assert_eq!(times_outvoted(&simulation, wrong), 1);
+    simulation.finish().map(drop)
+}
+
 #[test]
 fn a_new_leader_knows_of_a_dispute_and_of_how_long_ago_all_was_compared() -> Script {
     let mut mix = mix();

@@ -131,3 +131,16 @@ fn a_timeout_ends_a_try_that_waits_for_the_holder() -> Script {
     }
     Ok(())
 }
+
+#[test]
+fn it_does_so_under_a_new_leader_too() -> Script {
+    for handed_over_at in [300, 400, 500].map(millis) {
+        let (mut cluster, ids) = change_beside_a_stalled_holder(1, Some(millis(600)))?;
+        cluster.run_for(handed_over_at)?;
+        cluster.inject(Fault::HandOver(cluster.roles(TOP)[0]))?;
+        all_end_within(&mut cluster, &ids, millis(600 + 500) - handed_over_at)?;
+        assert!(matches!(cluster.outcome(ids[0]), Some(Outcome::Refused(_))));
+        cluster.finish()?;
+    }
+    Ok(())
+}

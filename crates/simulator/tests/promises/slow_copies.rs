@@ -239,6 +239,22 @@ fn named_by_awaited_write(cluster: &mut Simulation, key: u8) -> Result<Vec<SiteI
     Ok(finished.absent)
 }
 
+#[test]
+fn a_new_leader_warns_of_no_holder_that_has_the_write() -> Script {
+    for absent in [vec![], vec![MIDDLE]] {
+        let mut cluster = start_with_awaited_berths()?;
+        let [leader, follower, _] = cluster.roles(LOW);
+        absent.iter().try_for_each(|&site| cluster.inject(Fault::Cut(everyone_but(site), members(site))))?;
+        let (began, id) = (cluster.now(), cluster.submit(follower, vec![Op::put(cluster.place("berths", "LOW"), 1)])?);
+        cluster.run_for(millis(20))?;
+        cluster.inject(Fault::HandOver(leader))?;
+        let outcome = cluster.await_outcome(id)?;
+        assert!(matches!(&outcome, Outcome::Finished(it) if it.absent == absent), "{outcome:?}");
+        assert!(!absent.is_empty() || cluster.now() - began < millis(1000));
+    }
+    Ok(())
+}
+
 fn start_with_awaited_berths() -> Result<Simulation, Violation> {
     let mut plan = reports_at_middle(&["LOW", "TOP"]);
     plan.settings.await_holders.insert("berths".to_owned());

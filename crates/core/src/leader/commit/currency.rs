@@ -1,11 +1,12 @@
 //! The holder's side of [assurances](crate::leader::contacts::assurances): how far its clock must have got before a run that has
 //! read other sites' rows, or a part of the catalog that they change, may commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Keys, LayoutId, Mode, Position, SiteId, Tick};
+use tidemark_base::{Fragment, Keys, LayoutId, Mode, Moment, Position, SiteId, Tick};
+use tidemark_wire::promises::Fence;
 
-use super::environment::{Environment, rows_at};
+use super::environment::{Arrival, Environment, rows_at};
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
@@ -13,7 +14,7 @@ use crate::leader::contacts::Contacts;
 use crate::leader::contacts::watches::watched_after;
 use crate::rules::Read;
 use crate::run::{Ran, is_deletions_key};
-use crate::site::SchemaState;
+use crate::site::{Frontier, SchemaState};
 
 #[derive(Default)]
 pub(super) struct Currency {
@@ -34,13 +35,31 @@ impl Currency {
         it: &Transaction,
         ran: &Ran,
         at: Tick,
-        clock_stopped_at: Option<Tick>,
+        clock_stopped_at: Option<Arrival>,
     ) -> Option<Blocker> {
+        let (awaited, unheard) = Self::awaited(context, env, it, ran, at, clock_stopped_at);
+        let blocker = (awaited > at).then(|| Blocker::clock(it.lane, awaited))?;
+        for writer in unheard.into_iter().filter(|&writer| !env.contacts.is_silent(env.now, writer)) {
+            self.waits.entry(writer).or_default().push(blocker.clone());
+        }
+        Some(blocker)
+    }
+
+    /// The first tick from `at` on in which the run could commit, and the writers whose news may lower that. It asks those that it must.
+    pub fn awaited(
+        context: &Context,
+        env: &mut Environment,
+        it: &Transaction,
+        ran: &Ran,
+        at: Tick,
+        clock_stopped_at: Option<Arrival>,
+    ) -> (Tick, BTreeSet<SiteId>) {
         let arrival = env.arrival_of(it);
         // Sites that stay with a stalled one have chosen to go on writing at an old position.
         let goes_on_stale = !context.plan.settings.leave_behind;
-        if goes_on_stale && arrival.since(at) > context.plan.lag(context.site) + context.tuning.timeouts.stall / 2 {
-            return None;
+        if goes_on_stale && arrival.tick.since(at) > context.plan.lag(context.site) + context.tuning.timeouts.stall / 2
+        {
+            return (at, BTreeSet::new());
         }
         // No other site can have a later version of a row that this writes, since that would have had to read this one.
         // A deletion at a later position has no bearing on a new row's number.
@@ -57,11 +76,11 @@ impl Currency {
         let blocks_reads = it.reliance.iter().flat_map(|it| it.reads.iter()).map(|(it, summary)| (it, summary, None));
         let (mut awaited, mut unassured, now) = (at, None, env.now);
         // A lease stops the clock for a block that may go on to read other rows.
-        let (may_look_ahead, mut unmarked) =
-            (it.joining().is_none() && !env.pending.frontier.has_late_lane(), Vec::new());
-        // The first tick that is above all that `writer` can have answered without this site.
+        let (may_look_ahead, mut unheard) =
+            (it.joining().is_none() && !env.pending.frontier.has_late_lane(), BTreeSet::new());
+        // By the clocks: the first tick that is above all that `writer` can have answered without this site.
         let past_answers = |contacts: &Contacts, writer, floor: Option<Tick>| {
-            let began = leased_at.unwrap_or_else(|| arrival + contacts.time_lead(now, writer));
+            let began = leased_at.map_or_else(|| arrival.tick + contacts.time_lead(now, writer), |it| it.tick);
             floor.map_or(began, |floor| floor.min(began.previous()).next())
         };
         for (origin, first) in missed_changes(&env.pending.frontier.changes, ran, at).filter(|it| it.0 != context.site)
@@ -90,30 +109,70 @@ impl Currency {
                     _ if goes_on_stale => continue,
                     _ => assurance.map(|it| it.floor),
                 };
-                let mut needed = past_answers(env.contacts, writer, floor);
-                // The clock trails the slowest copy, but a copy that is ahead of it shows whether there is anything to wait for.
+                let (is_assured, began) = (assurance.is_some(), leased_at.unwrap_or(arrival));
+                let (mut needed, mut is_known) = (past_answers(env.contacts, writer, floor), true);
                 let mark = env.pending.frontier.promises(writer).marks.late;
-                if let Some(keys) = keys.filter(|_| needed > at && mark > at && may_look_ahead) {
+                let below = leased_at.is_none().then_some(needed.max(at));
+                let is_in_sight = || has_all_below(context, &env.pending.frontier, writer, fragment, below);
+                if floor.is_none() && !is_in_sight() && must_ask(context, env, writer, is_assured, began.moment) {
+                    let answered = env.contacts.answered_through(now, writer, began.moment);
+                    let expected = || (needed + env.contacts.time_to_ask(writer)).max(at.next());
+                    (needed, is_known) = (answered.map_or_else(expected, Tick::next), answered.is_some());
+                    // A turn is not worth giving up for an earlier one.
+                    let has_turns = is_assured && env.pending.frontier.has_late_lane() && needed > at.next();
+                    unheard.extend((!is_known && !has_turns).then_some(writer));
+                }
+                // The clock trails the slowest copy, but a copy that is ahead of it shows whether there is anything to wait for.
+                if let Some(keys) = keys.filter(|_| is_known && needed > at && mark > at && may_look_ahead) {
                     if mark.next() < needed {
-                        unmarked.extend((!unmarked.contains(&writer)).then_some(writer));
+                        unheard.insert(writer);
                     } else if let Some(last) = last_write(context, env, keys, needed.previous()) {
                         needed = last.next();
                     }
                 }
                 if needed > awaited {
-                    (awaited, unassured) = (needed, assurance.is_none().then_some(writer));
+                    (awaited, unassured) = (needed, (!is_assured).then_some(writer));
                 }
                 if let Some(summary) = summary.filter(|_| is_late) {
                     env.contacts.wish(writer, table, summary);
                 }
             }
         }
-        let blocker = (awaited > at).then(|| Blocker::clock(it.lane, awaited))?;
-        for writer in unassured.into_iter().chain(unmarked).filter(|&writer| !env.contacts.is_silent(env.now, writer)) {
-            self.waits.entry(writer).or_default().push(blocker.clone());
-        }
-        Some(blocker)
+        unheard.extend(unassured);
+        (awaited, unheard)
     }
+}
+
+/// Whether each write of `writer` to `fragment` is either in the copy and below `tick`, or behind a fence that stops a reader.
+/// There is no `tick` under a lease, whose request has found that out for the writes before it.
+fn has_all_below(
+    context: &Context,
+    frontier: &Frontier,
+    writer: SiteId,
+    fragment: Fragment,
+    tick: Option<Tick>,
+) -> bool {
+    let (promises, present) = (frontier.promises(writer), frontier.present());
+    let is_marked = promises.late.contains_key(&fragment)
+        || context.holding(fragment).is_some_and(|holding| holding.marked_writers.contains(&writer));
+    let is_ahead = |fence: &Fence| fence.start >= present && fence.spans.iter().any(|it| it.fragment() == fragment);
+    // A clock that follows this site's has not reached such a fence either.
+    let follows = || !frontier.has_late_lane() && context.placement().upstream(writer).contains(&context.site);
+    !is_marked
+        && tick.is_none_or(|tick| {
+            promises.marks.late.next() < tick && (!promises.fences.iter().any(is_ahead) || follows())
+        })
+}
+
+/// Whether only `writer` can say how far it had answered when a transaction `came`, and is there to say it.
+fn must_ask(context: &Context, env: &Environment, writer: SiteId, is_assured: bool, came: Moment) -> bool {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::TrustWallClocks.is_planted() {
+        return false;
+    }
+    // Bookings go on while another site replaces its leader, whose first assurance takes a round trip more than its first echo.
+    let since = if is_assured { env.now } else { came - context.tuning.timeouts.silence };
+    !env.contacts.has_been_silent(env.now, since, writer)
 }
 
 /// The tick of the last write to any of `keys` up to the tick `through`, if the copy is complete that far and can tell.

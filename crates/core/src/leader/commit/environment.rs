@@ -40,6 +40,14 @@ pub(in crate::leader) struct Environment<'a> {
     pub outputs: &'a mut Vec<Output>,
 }
 
+/// When a transaction came.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct Arrival {
+    pub moment: Moment,
+    /// If the clocks agree, no write that had been answered by then is above this.
+    pub tick: Tick,
+}
+
 /// What comes of a look at a transaction.
 pub(in crate::leader) enum Decision {
     Wait(Blocker),
@@ -69,9 +77,8 @@ impl Environment<'_> {
         }
     }
 
-    /// No write that had been answered when the transaction came is above this.
-    pub fn arrival_of(&self, it: &Transaction) -> Tick {
-        it.began.min(self.time - self.now.since(it.arrived))
+    pub fn arrival_of(&self, it: &Transaction) -> Arrival {
+        Arrival { moment: it.received, tick: it.began.min(self.time - self.now.since(it.arrived)) }
     }
 
     /// Those of `peers` for which a write needs proof of contact: all but the suspended ones that it asks nothing of.

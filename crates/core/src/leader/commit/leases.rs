@@ -20,7 +20,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Span, Tick};
 
 use super::early::fences::Claim;
-use super::environment::Environment;
+use super::environment::{Arrival, Environment};
 use super::late::fences::LateClaim;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
@@ -56,7 +56,7 @@ struct Lease {
     has_deferred: bool,
     is_retry: bool,
     /// When the request for it came, if there was one.
-    asked_at: Option<Tick>,
+    asked_at: Option<Arrival>,
     /// Whether its block has lost twice, and so has asked for a lease of any length.
     is_last_try: bool,
     has_commit_arrived: bool,
@@ -180,17 +180,18 @@ impl Leases {
 
     /// If so, when it asked for that lease.
     pub fn retry_asked_at(&self, it: &Transaction) -> Option<Tick> {
-        self.leases.get(&it.locker()?).filter(|lease| lease.is_retry && lease.has_commit_arrived)?.asked_at
+        let lease = self.leases.get(&it.locker()?).filter(|lease| lease.is_retry && lease.has_commit_arrived)?;
+        Some(lease.asked_at?.tick)
     }
 
     /// The same, if that lease stops the clock. A request for deferred rows counts as a COMMIT does. One that confirms a block's
     /// reads must not wait for the clock under any lease.
-    pub fn clock_stopped_at(&self, it: &Transaction) -> Option<Tick> {
+    pub fn clock_stopped_at(&self, it: &Transaction) -> Option<Arrival> {
         if let Some(reliance) = &it.reliance {
             return self.leases.get(&reliance.locker?)?.asked_at;
         }
         let lease = self.leases.get(&it.locker()?).filter(|lease| lease.stops_clock)?;
-        if it.joining().is_some() && lease.has_deferred { lease.asked_at } else { self.retry_asked_at(it) }
+        lease.asked_at.filter(|_| it.joining().is_some() && lease.has_deferred || self.covers_retry(it))
     }
 
     /// Ends the lease of `locker`, and returns its fences to be lifted.

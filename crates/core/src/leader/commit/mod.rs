@@ -15,6 +15,7 @@ mod leases;
 mod line_limit;
 mod lines;
 mod long;
+mod lost_deletions;
 mod needs;
 pub(super) mod pacing;
 mod prefetch;

@@ -198,6 +198,7 @@ impl SchemaQueue {
         held: Vec<Span>,
     ) -> Position {
         (self.timeout_at, self.has_prepared) = (it.has_timeout.then_some(it.deadline), true);
+        let timeout_at = self.timeout_at.map(|at| env.time + at.since(env.now));
         rows.position = covered.position().next_prepared().expect("it has been judged");
         let count = rows.writes.partition_point(|write| Fragment::of(&write.key).is_catalog());
         let placement = self.context.placement();
@@ -210,7 +211,7 @@ impl SchemaQueue {
             decree: None,
         };
         let (position, change) = (rows.position, Arc::new(change));
-        env.pending.prepare(self.trust.attest(change.clone(), Claim::Proposed), rows, held);
+        env.pending.prepare(self.trust.attest(change.clone(), Claim::Proposed), rows, held, timeout_at);
         // A site that is the only voter decides by its log alone, so nothing runs between the change and its adoption.
         if env.pending.frontier.changes.voters(self.context.placement()) == [self.context.site] {
             env.pending.adopt_schema(self.trust.attest(change, Claim::Decided));

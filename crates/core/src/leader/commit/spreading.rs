@@ -43,6 +43,8 @@ pub(in crate::leader) struct Spreading {
     commits: Vec<Commit>,
     /// The last tick of earlier leaders' commits, and the sites whose writers could still miss those.
     earlier: Option<(Tick, BTreeSet<SiteId>)>,
+    /// The same tick, and the sites that their answers may name, until those show them.
+    unshown: (Tick, BTreeSet<SiteId>),
     look_at: Moment,
 }
 
@@ -101,13 +103,26 @@ impl Commit {
 impl Spreading {
     pub fn new(context: Arc<Context>) -> Self {
         let layouts = context.plan.settings.await_holders.iter().map(|name| context.placement().layout(name)).collect();
-        Self { context, layouts, commits: Vec::new(), earlier: None, look_at: Moment(0) }
+        Self { context, layouts, commits: Vec::new(), earlier: None, unshown: Default::default(), look_at: Moment(0) }
     }
 
     /// Earlier leaders have committed nothing above `clock`.
     pub fn take_over(&mut self, clock: Tick) {
         let users = BTreeSet::from_iter(writable(&self.context).flat_map(|it| self.context.users_of_rows(it)));
-        self.earlier = (clock > Tick(0) && !users.is_empty()).then_some((clock, users));
+        let context = &*self.context;
+        let mut named = BTreeSet::from_iter(writable(context).filter_map(|it| survivor_for(context, it)));
+        named.retain(|_| self.has_standby());
+        for fragment in self.awaited_fragments() {
+            named.extend(context.holding(fragment).iter().flat_map(|it| it.audience.iter().copied()));
+            named.insert(context.site);
+        }
+        if clock > Tick(0) && !(users.is_empty() && named.is_empty()) {
+            (self.earlier, self.unshown) = (Some((clock, users)), (clock, named));
+        }
+    }
+
+    fn awaited_fragments(&self) -> impl Iterator<Item = Fragment> {
+        writable(&self.context).filter(|it| self.layouts.contains(&it.table.layout))
     }
 
     /// Each commit whose answer waits, with the sites that it waits for.
@@ -227,6 +242,19 @@ impl Spreading {
         }
         let own_sight = LazyCell::new(|| env.view.sight_of_site(now, env.members_sight));
         let followers_sight = LazyCell::new(|| env.view.sight_of_own_rows(now, env.members_sight));
+        let (tick, mut unshown) = std::mem::take(&mut self.unshown);
+        let is_shown = |&site: &SiteId| {
+            if site != self.context.site {
+                return contacts.can_see(site, tick) && !contacts.has_straggler(site, tick);
+            }
+            let has_group = self.awaited_fragments().any(|it| self.context.placement().writers(it.owner).len() > 1);
+            let sight = if has_group { *own_sight } else { *followers_sight };
+            sight.through >= tick && sight.straggler.is_none_or(|it| it >= tick)
+        };
+        if pending.frontier.changes.course.format >= Format::ELEVEN {
+            unshown.extract_if(.., is_shown).for_each(|site| pending.record(Event::ShownThrough(tick, site)));
+            self.unshown = (tick, unshown);
+        }
         self.commits.retain_mut(|commit| {
             let Commit { tick, users, users_until, holders, of_rows, straggling, change, began, .. } = commit;
             let may_miss = now < *users_until;

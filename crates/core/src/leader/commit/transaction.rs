@@ -39,6 +39,8 @@ pub(in crate::leader) struct Transaction {
     pub after: Position,
     /// When the client sent it, in the time that the sites share.
     pub began: Tick,
+    pub received: Moment,
+    /// The same, or when it last got through the queue for its rows.
     pub arrived: Moment,
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
@@ -116,6 +118,7 @@ impl Transaction {
             floor: request.freshness.floor(began),
             after: request.freshness.after.unwrap_or_default(),
             began,
+            received: now,
             arrived: now,
             deadline: now + time_left,
             time_for_fencing: Duration::ZERO,

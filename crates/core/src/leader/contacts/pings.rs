@@ -99,7 +99,7 @@ impl Contacts {
         let is_calling = ping.wants_reply && !contact.is_active(now);
         // After a break, as when a detour has been found, its writes may be close to being refused.
         let ends_break = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) >= usual_gap);
-        if is_new_leader || is_calling || ends_break && ping.wants_reply {
+        if is_new_leader || is_calling || ping.is_question || ends_break && ping.wants_reply {
             self.due.insert(from.site);
         }
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
@@ -113,6 +113,7 @@ impl Contacts {
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
         let (echo, held) = reply.echo;
         self.note_proof(now, from.site, reply.echo, reply.doubt);
+        self.note_answered(now, from.site, ping, reply);
         let contact = self.contact(from.site);
         if let Some(assurance) = &ping.assurance {
             contact.assurances.received = Some((assurance.clone(), echo + assured_for - reply.doubt));
@@ -145,6 +146,7 @@ impl Contacts {
         let Some(stream_id) = host.replica.view.frontier.stream_id else { return };
         let is_due = |it: &Contact| now.since(it.pinged_at) >= it.ping_interval(now, &self.context.tuning);
         self.due.extend(self.far.iter().filter(|site| is_due(&self.sites[site])));
+        self.due.extend(self.unasked.iter().filter(|(_, due)| now >= **due).map(|(&site, _)| site));
         if self.due.is_empty() && !is_beat {
             return;
         }
@@ -159,6 +161,7 @@ impl Contacts {
             contact.pinged_at = now;
             contact.awaited.retain(|&tick| tick > visible_through(site));
             let assurance = self.assure(now, site, [&host.replica.view.frontier, pending]);
+            let is_question = self.take_question(now, site);
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
             let acquaintance = Acquaintance {
@@ -186,6 +189,8 @@ impl Contacts {
                 assurance,
                 wishes: Some(contact.assurances.wishes.clone()).filter(|it| !it.is_empty()),
                 is_hurried: contact.is_busy(now),
+                answered_through: Some(self.own_answered_through(pending)),
+                is_question,
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 3 * heartbeat);

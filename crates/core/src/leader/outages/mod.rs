@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use tidemark_base::{Moment, SiteId};
 use tidemark_wire::promises::Marks;
 
+pub(super) use self::suspensions::lift_earlier_fences;
 use super::intents::IntentClaim;
 
 #[derive(Default)]

@@ -88,11 +88,12 @@ pub(super) fn a_new_leader_keeps_what_the_last_has_assured_of_a_late_table() -> 
 }
 
 /// The checker excuses wrong clocks, so this counts for itself.
-fn misses_behind_a_fast_clock() -> Result<usize, Violation> {
+fn misses_behind_a_fast_clock([lead, delay, since]: [Duration; 3]) -> Result<usize, Violation> {
     let mut cluster = start_late()?;
-    let wall = EPOCH + cluster.now() + millis(50);
+    let wall = EPOCH + cluster.now() + lead;
     members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
-    cluster.run_for(millis(4000))?;
+    cluster.inject(Fault::SlowSite(TOP, delay))?;
+    cluster.run_for(since)?;
     let mut misses = 0;
     for _ in 0..10 {
         let replaced_at = cluster.commit(cluster.roles(TOP)[0], cluster.place("berths", "TOP"), 1)?;
@@ -104,9 +105,12 @@ fn misses_behind_a_fast_clock() -> Result<usize, Violation> {
 
 #[test]
 fn an_exact_reader_allows_for_a_writer_whose_clock_is_ahead() -> Script {
-    assert_eq!(misses_behind_a_fast_clock()?, 0);
-    #[cfg(debug_assertions)]
-    assert!(tidemark_core::Mistake::TrustWallClocks.plant(misses_behind_a_fast_clock)? > 0);
+    // The clock's lead, what its link takes longer one way, and for how long both have been so.
+    for case in [[50, 0, 4000], [1000, 200, 4000], [3000, 1100, 8000], [400, 0, 0]].map(|it| it.map(millis)) {
+        assert_eq!(misses_behind_a_fast_clock(case)?, 0, "{case:?}");
+        #[cfg(debug_assertions)]
+        assert!(tidemark_core::Mistake::TrustWallClocks.plant(|| misses_behind_a_fast_clock(case))? > 0, "{case:?}");
+    }
     Ok(())
 }
 

@@ -23,6 +23,7 @@ use crate::leader::contacts::Contacts;
 use crate::leader::pending::Pending;
 use crate::rules::{Covered, HeldFence, write_rule};
 use crate::run::is_deletions_key;
+use crate::site::Frontier;
 
 pub(in crate::leader) struct Fences {
     context: Arc<Context>,
@@ -108,6 +109,16 @@ impl Fences {
         assert_eq!(old.asked.len(), self.standing.len(), "only standing fences outlast their transactions");
         (self.asked, self.contention, self.wanted) = (old.asked, old.contention, old.wanted);
         (self.postponements, self.closings) = (old.postponements, old.closings);
+    }
+
+    /// Goes on behind the standing fences of earlier leaders that have not been lifted.
+    pub fn take_over(&mut self, frontier: &Frontier) {
+        for (fence, it) in frontier.asked.iter().flat_map(|asked| asked.granted_standing()) {
+            let (spans, peers) = ([it.fragment.span()].into(), it.peers.clone());
+            let held = HeldFence { spans, peers, missing: Sites::new(), start: it.start };
+            self.asked.insert(fence, Asked { held, earliest: Position::MIN, is_open: false });
+            self.standing.insert(it.fragment, fence);
+        }
     }
 
     /// If the site's rank has risen, has each standing fence start with the new one. The holders' own ranks rise too, and

@@ -5,6 +5,7 @@ use tidemark_wire::piece::Manifest;
 use tidemark_wire::stream::Update;
 
 use super::Scheduler;
+use crate::leader::commit::currency::Currency;
 use crate::leader::commit::environment::{Decision, Environment};
 use crate::leader::commit::last_run::LastRun;
 use crate::leader::commit::needs::Needs;
@@ -45,28 +46,7 @@ impl Scheduler {
                 return self.wait_for_staging(id, ran);
             }
         }
-        let for_schema = match ran.limit.filter(|limit| limit.is_prepared()) {
-            Some(limit) => Some(self.wait_for_prepared_rows(env, it, limit)),
-            None => self.schema_queue.judge(env, (id, it), &ran).map(|wait| self.stand_aside(env, it, wait)),
-        };
-        let waiting = &mut self.transactions.waiting;
-        let verdict = match it.lane {
-            _ if let Some(decision) = for_schema => Err(decision),
-            _ if std::mem::take(&mut it.must_find_rows) => {
-                self.row_queues.add_rows(it, &ran.discarded);
-                Err(Decision::Again)
-            }
-            Lane::Early => self.early.judge(env, it, &ran, waiting),
-            Lane::Late => match self.late.needs(env, it, &ran, &self.leases, waiting) {
-                Ok(needs) => {
-                    self.early.fences.release(&mut it.claim, env.pending, waiting);
-                    self.late.judge(env, it, (&ran, needs), waiting)
-                }
-                // It has moved to the early lane. This run cannot commit there, but it shows which fences to ask for.
-                Err(again) if it.lane == Lane::Early => self.early.judge(env, it, &ran, waiting).and(Err(again)),
-                Err(again) => Err(again),
-            },
-        };
+        let verdict = self.apply_rules(env, id, it, &ran);
         let present = env.pending.frontier.present().tick;
         let decision = match verdict {
             // It has seen a version that was committed in the early lane, above where it stands.
@@ -104,6 +84,11 @@ impl Scheduler {
             Ok(_) if self.execution.long.holds_keys_of(id, it, &ran) => self.wait_for_keys(env, it),
             Ok(_) if !self.is_staged(env.now, id, it, &mut ran) => return self.wait_for_staging(id, ran),
             Ok(covered) => return self.commit(env, (id, it), ran, covered),
+            // It must wait in any case, so it asks its questions meanwhile.
+            Err(wait @ Decision::Wait(_)) => {
+                Currency::awaited(&self.context, env, it, &ran, present, self.leases.clock_stopped_at(it));
+                wait
+            }
             Err(decision) => decision,
         };
         // What a run read says nothing about an earlier position, so it is of no use after a move to the late lane.
@@ -113,6 +98,38 @@ impl Scheduler {
         let ran = self.execution.long.keep(id, ran).filter(|_| is_of_use);
         it.last_run = ran.map(|ran| self.execution.long.last_run(id, ran)).unwrap_or_default();
         decision
+    }
+
+    /// The write rule's proof, if the schema and both rules let the run commit.
+    fn apply_rules(
+        &mut self,
+        env: &mut Environment,
+        id: TransactionId,
+        it: &mut Transaction,
+        ran: &Ran,
+    ) -> Result<Covered, Decision> {
+        let for_schema = match ran.limit.filter(|limit| limit.is_prepared()) {
+            Some(limit) => Some(self.wait_for_prepared_rows(env, it, limit)),
+            None => self.schema_queue.judge(env, (id, it), ran).map(|wait| self.stand_aside(env, it, wait)),
+        };
+        let waiting = &mut self.transactions.waiting;
+        match it.lane {
+            _ if let Some(decision) = for_schema => Err(decision),
+            _ if std::mem::take(&mut it.must_find_rows) => {
+                self.row_queues.add_rows(it, &ran.discarded);
+                Err(Decision::Again)
+            }
+            Lane::Early => self.early.judge(env, it, ran, waiting),
+            Lane::Late => match self.late.needs(env, it, ran, &self.leases, waiting) {
+                Ok(needs) => {
+                    self.early.fences.release(&mut it.claim, env.pending, waiting);
+                    self.late.judge(env, it, (ran, needs), waiting)
+                }
+                // It has moved to the early lane. This run cannot commit there, but it shows which fences to ask for.
+                Err(again) if it.lane == Lane::Early => self.early.judge(env, it, ran, waiting).and(Err(again)),
+                Err(again) => Err(again),
+            },
+        }
     }
 
     pub(super) fn commit(

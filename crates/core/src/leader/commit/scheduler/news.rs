@@ -1,6 +1,6 @@
 //! Wakes the transactions that were waiting for what the leader has just learned.
 
-use tidemark_base::{SiteId, Tick};
+use tidemark_base::{Lane, SiteId, Tick};
 use tidemark_wire::stream::Notice;
 use tidemark_wire::witness::Witnessing;
 
@@ -10,6 +10,7 @@ use crate::leader::commit::environment::Environment;
 use crate::leader::commit::waiting::{Blocker, TransactionId};
 use crate::leader::pending::Pending;
 use crate::run::RunAhead;
+use crate::site::Frontier;
 
 impl Scheduler {
     pub fn note_prefetched(&mut self, runs: Vec<(u64, Box<RunAhead>)>) {
@@ -26,9 +27,10 @@ impl Scheduler {
         self.transactions.waiting.wake(Blocker::Mark(writer));
     }
 
-    /// Earlier leaders have committed nothing above `clock`.
-    pub fn taking_over(mut self, clock: tidemark_base::Tick) -> Self {
-        self.spreading.take_over(clock);
+    /// From earlier leaders, which have left `frontier`.
+    pub fn taking_over(mut self, frontier: &Frontier) -> Self {
+        self.spreading.take_over(frontier.clock(Lane::Early));
+        self.early.fences.take_over(frontier);
         self
     }
 

@@ -6,6 +6,7 @@ use tidemark_wire::message::Origin;
 use super::Scheduler;
 use crate::leader::commit::environment::{Decision, Environment};
 use crate::leader::commit::leases::Claims;
+use crate::leader::commit::lost_deletions::allow_for_lost_deletions;
 use crate::leader::commit::refusals::Outlook;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::Blocker;
@@ -47,6 +48,9 @@ impl Scheduler {
         self.row_queues.expire(env.now, &mut self.transactions.waiting);
         self.sweep_at = env.now + 2 * self.context.tuning.clocks.mark_interval;
         self.transactions.waiting.wake(Blocker::Capacity);
+        if !self.execution.long.has_site() {
+            allow_for_lost_deletions(env);
+        }
         for (id, refusal) in self.schema_queue.hopeless(env) {
             let taken = self.transactions.take(id).expect("it leaves the queue when it ends");
             self.carry_out(env, taken, Decision::End(Outcome::Refused(refusal)));

@@ -156,7 +156,9 @@ impl SchemaAgreement {
         let decree = motion.map(|it| &it.decree).filter(may_go);
         let void =
             || self.trust.attest(Arc::new(state.void(self.context.site, placement, decree.cloned())), Claim::Proposed);
-        self.proposer.clearance = self.delivery.clear(host.now, demand.timeout_at, host.replica, sender, contacts);
+        let logged = host.replica.state.frontier.changes.timeout_at.map(|tick| host.time.when(host.now, tick));
+        self.proposer.clearance =
+            self.delivery.clear(host.now, demand.timeout_at.or(logged), host.replica, sender, contacts);
         let must_settle = findings.must_settle || decree.is_some() || self.proposer.clearance == Clearance::GiveUp;
         let void = must_settle.then_some(&void as &dyn Fn() -> Attested);
         let mut messages = self.proposer.poll(host.now, (&demand, void), committed, state, contacts);

@@ -1,0 +1,36 @@
+"""A group of two whose second member is lost amid a write."""
+
+import contextlib
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from _limits import patiently
+from defaults import attempt, cluster, connect, not_staged, status
+
+CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 600 }\n[groups]\nG = ["A", "B"]\n[settings]\norder = ["A", "B"]\n'
+ROWS = 8
+
+
+@contextlib.contextmanager
+def lost_during(write, *before):
+    """Yields site A, once B is dead and has left there the fence for its `write` to one row of `items`."""
+    with cluster(CLUSTER, "--memory", "256") as (folder, sites), ThreadPoolExecutor(1) as pool:
+        a, b, pid = sites["A"], connect(sites["B"]), sites["B"]["nodes"][0]["pid"]
+        patiently(a, "CREATE TABLE items (o text, k int, v int, PRIMARY KEY (o, k))", 60)
+        for text in (f"INSERT INTO items SELECT 'G', k, 0 FROM generate_series(0, {ROWS}) k", *before):
+            patiently(a, text)
+        for key in range(1, ROWS + 1):
+            row = f"WHERE o = 'G' AND k = {key}"
+            sent = pool.submit(attempt, b, f"{write} {row}")
+            while not sent.done() and not status(folder, "A")["nodes"][0]["fences"]:
+                pass
+            os.kill(pid, signal.SIGSTOP)
+            # This is refused only when all that B had sent has come, and the lift was not among it.
+            is_fenced = attempt(connect(a), f"UPDATE items SET v = 2 {row}") == "55T02"
+            os.kill(pid, signal.SIGKILL if is_fenced else signal.SIGCONT)
+            sent.result()
+            if is_fenced:
+                yield a
+                return
+        not_staged("no fence was left")
