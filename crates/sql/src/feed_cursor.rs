@@ -39,12 +39,15 @@ impl History {
     pub fn of(table: &Table, fragment: Fragment, placement: &Placement, format: Format) -> Self {
         let floor = table.floor(fragment, placement);
         let plain = Self::digest((table.made_by, table.rows_since, table.oid_serial(), fragment.owner.0, floor));
+        // One that began in format 11 has always spelt its keys as their rows.
+        if table.history_start.is_some() {
+            return Self { start: table.history_start, digest: plain >> (64 - DIGEST_BITS) };
+        }
         let spelt = spelling::is_kept_in(table, || format).then_some((0, 0));
         let digest = padded_keys(table, format)
             .chain(spelt)
             .fold(plain, |digest, (at, width)| digest_of(&encoding::encode(&(digest, at as u64, width))));
-        let start = table.history_start;
-        Self { start, digest: if start.is_some() { digest >> (64 - DIGEST_BITS) } else { digest } }
+        Self { start: None, digest }
     }
 
     fn digest(parts: (Option<u64>, Option<i64>, u32, u16, u64)) -> u64 {

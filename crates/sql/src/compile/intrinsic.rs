@@ -23,11 +23,7 @@ impl Compiler<'_> {
             (_, 1) if request_id::is_called_by(call) => return self.request_id(&call.arguments[0]).map(Some),
             ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
             ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
-            ("exact_text", 1) if is_ours => {
-                let (operation, arguments) = (Operation::ExactText, vec![self.expr(&call.arguments[0])?.expr]);
-                let intrinsic = Intrinsic { operation, sequence: None, arguments, is_for_identity: false };
-                return Ok(Some(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), Type::Text)));
-            }
+            ("exact_text", 1) if is_ours => return self.exact_text(&call.arguments[0]).map(Some),
             ("feed_cursor", 2) if is_ours => (Operation::FeedCursor, &[Type::Text, Type::Text], Type::Text),
             ("restore_sequence", 5 | 8) if is_ours => (
                 Operation::RestoreSequence,
@@ -99,6 +95,13 @@ impl Compiler<'_> {
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
         let intrinsic = Intrinsic { operation, sequence, arguments, is_for_identity: self.in_identity_default };
         Ok(Some(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), result)))
+    }
+
+    /// It takes any type.
+    fn exact_text(&mut self, written: &Written) -> Result<Typed> {
+        let (operation, arguments) = (Operation::ExactText, vec![self.expr(written)?.expr]);
+        let intrinsic = Intrinsic { operation, sequence: None, arguments, is_for_identity: false };
+        Ok(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), Type::Text))
     }
 
     /// The session has named the transaction by the time that this runs, so it only gives its argument back.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Change, Changes, Fragment, Operation, Position};
+use tidemark_base::{Change, Changes, Fragment, Lineage, Operation, Position};
 use tidemark_value::{CastContext, SqlError, Value, json};
 
 use super::generator::Offer;
@@ -83,7 +83,7 @@ impl<'run> Machine<'run> {
         if let Place::Cursor(cursor) = place
             && cursor.history != feed.history
         {
-            return self.check_may_be_later(cursor.history, &feed);
+            return self.check_may_be_later(cursor, &feed);
         }
         let (mut after, mut unproven) = self.resolve(place, &feed)?;
         let gone = |through_seq: u64| start_again(format!("changes up to seq {through_seq} are no longer kept"));
@@ -184,17 +184,17 @@ impl<'run> Machine<'run> {
         }
     }
 
-    /// Another history may have begun with a change of the schema that the run has yet to see. Only catching up tells that from one
-    /// which was undone, when every data folder was put back.
-    fn check_may_be_later(&mut self, history: History, feed: &Feed) -> Result {
-        match history.start {
-            Some(start)
-                if Catalog::new(self.access).is_before(start)?
-                    && !self.access.is_beyond_feed(feed.fragment, None)? =>
-            {
-                Ok(())
-            }
-            _ => Err(other_history(feed).into()),
+    /// Another history may have begun with a change of the schema, or a port's loss, that the run has yet to see. Only catching up
+    /// tells that from one which was undone, when every data folder was put back.
+    fn check_may_be_later(&mut self, cursor: FeedCursor, feed: &Feed) -> Result {
+        let seems_later = match cursor.history.start {
+            None => false,
+            start if start == feed.history.start => cursor.seq >= feed.base + Lineage::VERSION_STEP,
+            Some(start) => Catalog::new(self.access).is_before(start)?,
+        };
+        match seems_later && !self.access.is_beyond_feed(feed.fragment, None)? {
+            true => Ok(()),
+            false => Err(other_history(feed).into()),
         }
     }
 

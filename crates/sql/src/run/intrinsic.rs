@@ -29,7 +29,7 @@ impl<'run> Machine<'run> {
         let sequence = match intrinsic.operation {
             Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
-            Operation::ExactText => return Ok(self.made(tidemark_value::wire::exact_text(&values[0]).into())?),
+            Operation::ExactText => return self.made(tidemark_value::wire::exact_text(&values[0]).into()),
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
             Operation::Lock(call) => {
                 let number = |index: usize| values.get(index).and_then(Value::as_int);

@@ -203,7 +203,9 @@ fn a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise() {
         ("char(4)", "DRY", None, true),
         ("char(4)[]", "{DRY}", None, true),
         ("numeric(6,2)", "1.5", None, true),
-        ("numeric(6,2)", "1.5", Some("numeric"), true),
+        ("numeric", "1.50", None, true),
+        ("interval", "48 hours", None, true),
+        ("numeric(6,2)", "1.5", Some("numeric"), false),
         ("numeric(6,2)", "1.5", Some("numeric(9,2)"), false),
         ("numeric(6)", "100", None, false),
         ("numeric(6,-2)", "100", Some("numeric"), false),
@@ -211,16 +213,17 @@ fn a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise() {
         ("varchar(4)", "DRY", Some("text"), false),
         ("int", "1", Some("bigint"), false),
     ] {
-        let mut database = Database::new(&format!("CREATE TABLE t (port text, k {of}, PRIMARY KEY (port, k))"));
+        let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY)");
+        database.memory.format = tidemark_base::Format(if wider.is_some() { 11 } else { 10 });
+        database.run(&format!("CREATE TABLE t (port text, k {of}, PRIMARY KEY (port, k))")).unwrap();
         database.run(&format!("INSERT INTO t VALUES ('SGSIN', '{value}')")).unwrap();
         let queries = ["key", "cursor"].map(|it| format!("SELECT {it} FROM tidemark.changes('t', 'SGSIN', 0, 1)"));
-        assert_eq!(database.answer(&queries[0]), database.answer("SELECT row_to_json(t) FROM t"), "{of}");
-        database.memory.format = tidemark_base::Format(if wider.is_some() { 11 } else { 10 });
         let before = queries.each_ref().map(|query| database.answer(query));
         database.memory.format = tidemark_base::Format::ELEVEN;
         if let Some(wider) = wider {
             database.run(&format!("ALTER TABLE t ALTER k TYPE {wider}")).unwrap();
         }
+        assert_eq!(database.answer(&queries[0]), database.answer("SELECT row_to_json(t) FROM t"), "{of}");
         for (query, before) in queries.iter().zip(before) {
             assert_eq!(database.answer(query) != before, is_respelt, "{of} to {wider:?}: {query}");
         }
