@@ -11,7 +11,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
     Its versions agree with that feed. The model counts such writes for holders only, and not for a leftover.
   - `--carry` 910002119: a change of the schema took 4.3 s, with a limit of 4.1, while a site lost its power.
   - `--retire` 910002918: a write at a site whose clock had stalled was refused only after 43 s. It looks like the queue at a removed site, above.
-- `bench --style orm` and `locking` count stale plans under faults. A block that writes nothing commits at its snapshot, so it may use an old plan. Leaving those out was undone, since a short run then had none to judge.
 - **Two runs of `retire` passed their 40 s in the same minute**, at a load of 270 on 32 cores, both just after the command had synced its record. That looks like a stall of the disk. Three reruns of each passed.
 - `up` exited with 1 once, in `heir_cannot_run_ports_bookings`, beside dozens of other clusters. Its message was not kept; the scripts now print it.
 - One `apply` waited for rows for over two minutes under large writes and faults, and ended only after they had stopped.

@@ -19,6 +19,8 @@ pub struct Destination {
     owner_column: Option<String>,
     home: Option<String>,
     id_sequence: Option<String>,
+    /// Whether a foreign key may make a row need an earlier one.
+    pub refers_to_itself: bool,
 }
 
 impl Destination {
@@ -28,7 +30,18 @@ impl Destination {
         let rows = site.read(&query).await.with_context(|| format!("cannot look up {table}"))?.rows;
         let text = |kind: &str| rows.iter().find(|row| row[0].as_deref() == Some(kind))?[1].clone();
         let Some(identity) = text("identity") else { bail!("42P01: there is no table {table}") };
-        Ok(Self { identity, owner_column: text("owner column"), home: text("home"), id_sequence: text("id sequence") })
+        let query = format!(
+            "SELECT 1 FROM pg_constraint WHERE conrelid = to_regclass({}) AND confrelid = conrelid",
+            literal(table)
+        );
+        let keys = site.read(&query).await.with_context(|| format!("cannot look up the keys of {table}"))?.rows;
+        Ok(Self {
+            identity,
+            refers_to_itself: !keys.is_empty(),
+            owner_column: text("owner column"),
+            home: text("home"),
+            id_sequence: text("id sequence"),
+        })
     }
 
     /// `listed` are the columns that the command names, if any. One that the table lacks is left for the site to refuse, which

@@ -172,6 +172,10 @@ impl Dialect {
         (first, None)
     }
 
+    pub fn is_guessed(&self) -> bool {
+        self.basis == Basis::Guess
+    }
+
     /// Fails if the format is a guess, and `line` looks as if it had the other.
     pub fn confirm(&self, line: &Line) -> anyhow::Result<()> {
         let is_written = |escape: u8| b"\\bfnrtv".contains(&escape);

@@ -144,6 +144,22 @@ pub async fn pass(
          AND CASE WHEN seqincrement > 0 THEN first_value <= {highest} ELSE first_value >= {lowest} END)"
     );
     let others = topology.sites.iter().filter(|site| !topology.admin_sites.contains(site));
+    // An id that another site has yet to draw is not an admin site's. So a `setval` there only lifts, even if that site is past it.
+    if let Some(admin) = topology.admin_sites.iter().next() {
+        let undrawn = format!(
+            "SELECT id FROM (SELECT CASE WHEN seqincrement > 0 THEN {highest} ELSE {lowest} END FROM pg_sequence \
+             WHERE seqrelid = {name}::regclass) AS last (id), tidemark.sequence_blocks WHERE sequence_name = {name} \
+             AND site IS NOT NULL AND id BETWEEN least(first_value, last_value) AND greatest(first_value, last_value)"
+        );
+        for site in others.clone() {
+            let failed = |site| format!("cannot move {sequence} past the file's ids at {site}");
+            let found = Writer::new(endpoints.direct(site)?, 0).read(&undrawn).await.with_context(|| failed(site))?;
+            if let Some(id) = found.rows.iter().flatten().flatten().next() {
+                let lift = format!("SELECT setval({name}, {id})");
+                Writer::new(endpoints.direct(admin)?, 0).read(&lift).await.with_context(|| failed(admin))?;
+            }
+        }
+    }
     for site in topology.admin_sites.iter().chain(others) {
         let moved = Writer::new(endpoints.direct(site)?, 0).read(&statement).await;
         moved.with_context(|| format!("cannot move {sequence} past the file's ids at {site}"))?;

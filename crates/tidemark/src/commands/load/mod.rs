@@ -371,8 +371,11 @@ impl Load {
     ) -> anyhow::Result<u64> {
         let mut rows = 0;
         loop {
-            let batch = batches.lock().await.recv().await;
+            let mut queue = batches.lock().await;
+            let batch = queue.recv().await;
             let Some(batch) = batch.filter(|_| !self.must_stop.load(Ordering::Relaxed)) else { return Ok(rows) };
+            // The next batch then waits for this one.
+            let _queue = self.destination(&site, &mut writer).await?.refers_to_itself.then_some(queue);
             rows += self.write_batch(&site, &mut writer, &batch).await?;
             self.bar.inc(batch.data_of(&batch.rows()).len() as u64);
         }

@@ -220,7 +220,7 @@ impl SourceRows<'_> {
     fn advance(&mut self) -> anyhow::Result<bool> {
         let Source { layout, dialect, .. } = self.source;
         // To COPY, an empty line is a row of one empty string.
-        let keeps_blanks = dialect.format == Format::Text && layout.columns.len() == 1;
+        let keeps_blanks = dialect.format == Format::Text && !dialect.is_guessed() && layout.columns.len() == 1;
         let (mut end_marker, mut first_below, mut is_in_script) = (None, None, false);
         while self.lines.read(&mut self.line)? {
             let line = &self.line;
