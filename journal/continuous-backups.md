@@ -97,8 +97,11 @@ encrypted. It then restores 100 positions that `status` had called saved, and co
 | folder | 8,080 | 15, 9 | 99 | One was [refused just after the handover](bugs/no_restore_just_after_removal.md). The next two runs have the fix. |
 | minio, two lanes forced | 7,673 | 15, 12 | 100 | |
 | folder | 7,840 | 9, 15 | 98 | One [lacked a copy](bugs/restore_amid_handover_lacks_copies.md). At one, `restore` ended with no message. Its exit code was not kept, and the cause is unknown. |
+| folder | 5,282 | 12, 12 | 100 | This run and the next have the fix for that copy. |
+| folder, two lanes forced | 4,886 | 14, 14 | 100 | |
 
-So no run in a folder has passed yet. `restore_until_gives_ids_again.py` also hung once in seven runs, in the same minutes and at a load of about 200. Where it hung is unknown.
+The silent end has not come again. Every failure of `restore` has a message, which leaves a signal. `down` checks a process's start time, so a reused pid does not explain it.
+`restore_until_gives_ids_again.py` also hung once in seven runs, in the same minutes and at a load of about 200. Where it hung is unknown.
 
 ## Left to do
 
