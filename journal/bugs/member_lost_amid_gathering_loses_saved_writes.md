@@ -6,8 +6,8 @@ Class: loss
 
 **How it showed:** B and C were cut off from their group's holder. B was removed, and C was lost before the rows were gathered. The heir lacked C's saved write, and called the rows incomplete.
 
-**Cause:** the first gathering goes by B's stream alone, and may have replaced the holder's copy. C's cut at that holder is then no sure lower bound, so the copy is not continued.
+**Cause:** the first gathering may have replaced the holder's copy, so C's cut there was not trusted. That was too careful: a gathering keeps all that a living writer has sent.
 
-**Open.** Trusting the cut would let request ids vouch for rows that may be missing. `Loss::spread` would have to tell a copy that was replaced from one that only may have been.
+**Fix:** the cuts are distrusted only if an earlier gathering had two lost writers of those rows.
 
-**Test:** `member_lost_amid_gathering_loses_saved_writes.py`, an expected failure.
+**Test:** `member_lost_amid_gathering_loses_saved_writes.py`.

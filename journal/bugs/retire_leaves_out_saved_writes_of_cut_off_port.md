@@ -30,7 +30,7 @@ stalled before a handover began, a row that was deleted in between can come back
 
 - A fork. The backup has one of the two histories, and nothing says which.
 - A dropped copy to which the port had stopped sending. Its end is known as a record's number, and the backup has only positions. Replaying everything could undo deletions that the backup lacks.
-- A group whose second writer is [lost during the first one's gathering](member_lost_amid_gathering_loses_saved_writes.md), which may have taken a copy back in the second's stream.
+- A group that has lost two writers, [and then a holder](third_loss_keeps_out_groups_saved_writes.md) during the gathering.
 
 If the first run had no `--backup`, whole copies are open already. A row of over 32 MiB is more than one value of SQL may be, and was not tried. Deletions within a gap of the backup are missed.
 

@@ -2,7 +2,7 @@
 
 Class: loss
 Promise: docs/continuous-backups.md: the heir gets the ports' rows as of their last saved second.
-Cause: `Placement::can_be_continued` does not trust the second member's cut, since that gathering may have replaced the copy.
+Cause: `Placement::can_be_continued` did not trust the second member's cut, since that gathering may have replaced the copy.
 Right outcome: the heir has the saved write.
 """
 

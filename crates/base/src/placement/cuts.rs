@@ -55,13 +55,11 @@ impl Placement {
         let key = self.listed(part);
         let losses = Vec::from_iter(self.spec.losses().filter(|it| it.holders.contains_key(&key)));
         let has_cut = |loss: &&Loss| {
-            // An earlier gathering has gone by one writer's stream, and may have taken a copy back in another's.
-            let may_be_behind = losses.len() > 1 && loss.spread.contains_key(&key);
-            loss.source(part).or(loss.source(key)).is_some()
-                && [key, part].iter().all(|&it| loss.follows_stream(it))
-                && !may_be_behind
+            loss.source(part).or(loss.source(key)).is_some() && [key, part].iter().all(|&it| loss.follows_stream(it))
         };
-        losses.first().is_some_and(|loss| !loss.is_whole(key)) && losses.iter().all(has_cut)
+        // An earlier gathering keeps all that living writers have sent. But of two lost ones', it may have taken a copy back in one.
+        let may_be_behind = losses.iter().filter(|loss| loss.spread.contains_key(&key)).count() > 1;
+        losses.first().is_some_and(|loss| !loss.is_whole(key)) && losses.iter().all(has_cut) && !may_be_behind
     }
 
     /// Whether `site` writes a copy that [can be continued](Self::can_be_continued).

@@ -1,0 +1,37 @@
+"""Both members of a group are lost, and then a holder while their rows are gathered. `retire --backup URL` leaves out what both had saved.
+
+Class: loss
+Promise: docs/continuous-backups.md: the heir gets the ports' rows as of their last saved second.
+Cause: `Placement::can_be_continued` does not trust the cuts, since that gathering may have taken the copy back in one member's stream.
+Right outcome: the heir has the saved write.
+"""
+
+import itertools
+import subprocess
+
+from _continuous import await_saved, becomes, said, store
+from _limits import must, patiently
+from defaults import BIN, cluster, connect, not_staged, sql, status, verdict
+
+LINKS = "".join(f"{one}.{other} = 10\n" for one, other in itertools.combinations("ABCDE", 2))
+CLUSTER = f"""[sites]\nA = 1\nB = 1\nC = 1\nD = 1\nE = 1\n[links]\n{LINKS}[groups]\nG = ["B", "C"]
+[report_copies.seats]\nG = ["A", "E"]\n[settings]\nadmin_sites = ["D"]\n[backup]\nto = "%s"\n"""
+SEATS = "SELECT who FROM seats WHERE port = 'G'"
+
+with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
+    patiently(sites["D"], "CREATE TABLE seats (port text PRIMARY KEY, who text)", 60)
+    becomes(lambda: patiently(sites["C"], "INSERT INTO seats VALUES ('G', 'free')") == 1, 60)
+    becomes(lambda: patiently(sites["A"], SEATS) == [("free",)], 60) or not_staged("A has no copy")
+    must(folder, "fault", "partition", "B,C", "A,D,E")
+    patiently(sites["C"], "UPDATE seats SET who = 'saved' WHERE port = 'G'", 60) == 1 or not_staged("C cannot write")
+    sql(c := connect(sites["C"]), SEATS), await_saved(url, c, *(f"--without={site}" for site in "ADE"))
+    must(folder, "fault", "kill", "B,C"), must(folder, "fault", "slow", "E", "1000")
+    options = ["--heir", "A", "--backup", url, "--yes", "--lost", "--accept"]
+    with subprocess.Popen([BIN, "retire", "B", "C", *options, "--dir", folder]) as first:
+        is_removed = becomes(lambda: all(status(folder, it)["nodes"][0].get("placement", {}).get("number") for it in "AD"), 90)
+        first.kill()
+    is_removed or not_staged("B and C were not removed")
+    must(folder, "fault", "kill", "E")
+    print(said(must(folder, "retire", "B", "C", "E", *options)))
+    rows = patiently(sites["A"], SEATS)
+verdict(rows != [("saved",)], f"the heir has {rows}")
