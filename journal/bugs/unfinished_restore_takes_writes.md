@@ -15,5 +15,6 @@ Closing every owner's rows was rejected: each restore would need the `placement_
 would not reach the connections that are open already.
 
 **Cost:** a field in a table's entry, set only in format 11. One more change of the schema for each 32 tables. Reads still find the rows so far.
+The first form of the fix broke a restore into nodes of an earlier release, which reject the mark. The restore now asks first, and leaves their tables open.
 
 **Test:** `unfinished_restore_takes_writes.py`.

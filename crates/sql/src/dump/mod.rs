@@ -169,7 +169,6 @@ impl TableParts {
         }
         let name =
             Vec::from_iter(table.name.qualifier.iter().chain([&table.name.name]).map(|part| quoted(part))).join(".");
-        options.awaits_restore = Some(true);
         let create = format!("CREATE TABLE {name} ({}){}", parts.join(", "), with_clause(&options));
         let has_owner_outside_key = key.len() == 1 && options.owner_column.is_some_and(|owner| key[0] != owner);
         Ok(Self { create, alterations, column_types, refuses_ids, has_owner_outside_key })
@@ -427,18 +426,23 @@ fn list(table: &Table, columns: &[usize]) -> String {
 }
 
 fn with_clause(options: &TableOptions) -> String {
-    let TableOptions { owner_column, home, accepts_ids, search_path, version_base, has_wide_rows: _, awaits_restore } =
-        options;
+    let TableOptions {
+        owner_column,
+        home,
+        accepts_ids,
+        search_path,
+        version_base,
+        has_wide_rows: _,
+        awaits_restore: _,
+    } = options;
     let version_base = (*version_base > 0).then(|| version_base.to_string());
-    let [accepts_ids, awaits_restore] =
-        [accepts_ids, awaits_restore].map(|it| (*it == Some(true)).then(|| "on".to_owned()));
+    let accepts_ids = accepts_ids.filter(|&accepts| accepts).map(|_| "on".to_owned());
     let options = [
         ("owner_column", owner_column),
         ("home", home),
         ("accepts_ids", &accepts_ids),
         ("search_path", search_path),
         ("version_base", &version_base),
-        ("awaits_restore", &awaits_restore),
     ];
     let option =
         |(name, value): (&str, &Option<String>)| Some(format!("tidemark.{name} = {}", literal(value.as_ref()?)));

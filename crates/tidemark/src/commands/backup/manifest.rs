@@ -136,9 +136,9 @@ impl Table {
         qualified_name(&self.name).unwrap_or_else(|_| self.name.clone())
     }
 
-    /// Lets others write the table that a restore has made.
-    pub fn opening_statement(&self) -> String {
-        format!("ALTER TABLE IF EXISTS {} SET (tidemark.awaits_restore = off)", self.qualified_name())
+    /// Keeps all but a restore from writing the table, or lets them.
+    pub fn closing_statement(&self, is_closed: bool) -> String {
+        format!("ALTER TABLE IF EXISTS {} SET (tidemark.awaits_restore = {is_closed})", self.qualified_name())
     }
 
     pub fn copy_statement(&self) -> String {
