@@ -17,7 +17,18 @@ A whole run of both took 919, 906 and 909 s of CPU before, and 956, 953 and 1,01
 Release builds now check for overflow, which is among that.
 
 An `orm` booking loads whole rows of other ports. It used to accept replaced ones, and [now waits](bugs/booking_uses_late_row_after_its_closing.md).
-That is the likely cause of the sixfold median; the fixes were not timed one by one.
+It selects `free` of its first call's sailing, so it is an exact reader, and no plain booking. While turns are in demand the late clock stands at each stop for a whole phase.
+A booking that came meanwhile used to run at that stop, which is before it began. It now needs the next stop that suits its partner, one or two phases later.
+That is by reading. `15dc0048` bears it out in single runs of a debug build on a crowded machine, with `mutual` on one node a port at 300 a second, where few bookings can share a stop:
+
+| style | the ports' medians, in ms |
+| --- | --- |
+| `careful`, which asks `free > 0` instead | 4 to 8 |
+| `orm` | 129 to 203 |
+| `orm`, with the wait waived by `late_tables` | 74 to 148 |
+
+Exact readers have since come to wait [about a link more](bugs/exact_reader_misses_write_behind_fast_clock.md).
+In the same setting, the median of all `orm` bookings was then 179 ms, beside 143 and 173 before. That of `careful` was 9.6, beside 6.6. The crowding varied, so these show no more than the size.
 
 `53888c40`, with the second batch of fixes, was timed in the same way, by `bench dense --warmup 8 --seconds 12`. The replans' times were again not kept.
 In the first pair the host kept the cores waiting, for 20 and 32 s. No run had a stale plan, in about 2,600 bookings that were checked in each.

@@ -197,7 +197,7 @@ pub enum Event {
     /// [`Self::Spread`]'s list what [`Self::SpreadThrough`] is to its wait. From format 11.
     #[n(86)]
     ShownThrough(#[n(0)] Tick, #[n(1)] SiteId),
-    /// New rows of the fragment start above `number`, and so above any that `writer` can have deleted behind this fence. The fence
+    /// New rows of a fragment start above `number`, and so above any that `writer` can have deleted behind this fence. The fence
     /// therefore no longer keeps other rows from being made. From format 11.
     #[n(87)]
     AllowForDeletion {
@@ -205,8 +205,9 @@ pub enum Event {
         writer: SiteId,
         #[n(1)]
         fence: FenceId,
-        #[n(2)]
-        fragment: Fragment,
+        /// That which the fragment's deletions fence, and its inserts read.
+        #[cbor(n(2), with = "adapter")]
+        key: Bytes,
         #[n(3)]
         number: u64,
     },

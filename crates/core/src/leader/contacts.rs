@@ -19,7 +19,6 @@ use tidemark_wire::message::Assurance;
 use tidemark_wire::schema::ChangeNumber;
 
 use self::clock_offset::ClockOffset;
-use self::questions::Questions;
 use super::contacts::interest::Interest;
 use crate::Term;
 use crate::context::Context;
@@ -143,6 +142,14 @@ struct Exchanged {
     received: Option<(Assurance, Moment)>,
     /// What this site asks the other to watch, newest first.
     wishes: Vec<(TableId, Summary)>,
+}
+
+/// The [`questions`] to one other site.
+#[derive(Default)]
+struct Questions {
+    /// Nothing that the other site had answered by each moment is above its tick. The moments rise.
+    answered: VecDeque<(Moment, Tick)>,
+    asked_at: Moment,
 }
 
 /// A site's latest ping.

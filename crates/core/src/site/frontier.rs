@@ -28,7 +28,6 @@ use super::notices::{Holder, take_grant, take_own_notice};
 use super::placing::{is_emptied, is_purged, starts_joining};
 use super::schema::SchemaState;
 use crate::rules::{Obstacle, Read, prepared_obstacle, read_rule};
-use crate::run::is_deletions_key;
 use crate::{DiskError, Refusal, Retention, Store, Version};
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -323,8 +322,8 @@ impl Frontier {
             Event::Publish(Item::Notice { to, notice, rank }) => self.note_own_notice(placement, to, *rank, notice),
             Event::Suspend { peer, is_suspended: true } => self.suspended.push(*peer),
             Event::Suspend { peer, is_suspended: false } => self.suspended.retain(|other| other != peer),
-            &Event::AllowForDeletion { writer, fence, fragment, number } => {
-                self.allow_for_deletion(writer, fence, fragment, number)
+            &Event::AllowForDeletion { writer, fence, ref key, number } => {
+                self.allow_for_deletion(writer, fence, key, number)
             }
             Event::Schema(event) => {
                 if let SchemaEvent::Prepare { rows, .. } = event {
@@ -528,11 +527,12 @@ impl Frontier {
         }
     }
 
-    fn allow_for_deletion(&mut self, writer: SiteId, fence: FenceId, fragment: Fragment, number: u64) {
+    fn allow_for_deletion(&mut self, writer: SiteId, fence: FenceId, key: &Bytes, number: u64) {
+        let fragment = Fragment::of(key);
         self.skip_version_numbers(fragment, number.saturating_sub(self.first_version_number(fragment) - 1));
         let fences = Arc::make_mut(&mut self.inboxes.get_mut(writer).promises.fences);
         for fence in fences.iter_mut().filter(|it| it.id == fence) {
-            let stays = |span: &&Span| span.fragment() != fragment || !is_deletions_key(&span.start);
+            let stays = |span: &&Span| span.start != *key;
             fence.spans = fence.spans.iter().filter(stays).cloned().collect();
         }
     }

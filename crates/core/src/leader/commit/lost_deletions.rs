@@ -4,7 +4,7 @@
 //! the site logs that its new rows start above whatever those can have had. Where nothing is known to have been deleted, a new row
 //! must start at 1 unless this deletion has committed, which only the lost member knows.
 
-use tidemark_base::{Lane, Position, SiteId};
+use tidemark_base::{Fragment, Lane, Position, SiteId};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Fence;
 
@@ -25,13 +25,14 @@ pub(super) fn allow_for_lost_deletions(env: &mut Environment) {
 
 fn allowance(env: &Environment, writer: SiteId, fence: &Fence) -> Option<Event> {
     let frontier = &env.pending.frontier;
-    let fragments = fence.spans.iter().filter(|span| is_deletions_key(&span.start)).map(|span| span.fragment());
-    fragments.filter(|&fragment| frontier.first_version_number(fragment) > 1).find_map(|fragment| {
+    let keys = fence.spans.iter().map(|span| &span.start).filter(|key| is_deletions_key(key));
+    keys.filter(|key| frontier.first_version_number(Fragment::of(key)) > 1).find_map(|key| {
+        let fragment = Fragment::of(key);
         let rows = rows_at(env.now, env.view, env.pending, Position::end_of(frontier.clock(Lane::Early)));
         let mut spans = fence.spans.iter().filter(|span| span.fragment() == fragment);
         let highest = spans.try_fold(0, |highest, span| Some(rows.highest_number(span)?.max(highest)))?;
         // The rows may have been made or changed, too, by writes that have yet to come.
         let number = highest.max(frontier.first_version_number(fragment)) + 4 * HEADROOM;
-        Some(Event::AllowForDeletion { writer, fence: fence.id, fragment, number })
+        Some(Event::AllowForDeletion { writer, fence: fence.id, key: key.clone(), number })
     })
 }

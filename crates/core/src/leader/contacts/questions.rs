@@ -4,24 +4,16 @@
 //! far its site has answered. If it echoes a ping that left here after the transaction came, that covers all that the transaction must see.
 //! A *question* is only a ping that goes at once, and is echoed at once.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::message::{Ping, Reply};
 
-use super::Contacts;
+use super::{Contacts, Questions};
 use crate::site::Frontier;
 
 /// The transactions that come within this time share a question.
 const INTERVAL: Duration = Duration::from_millis(5);
-
-#[derive(Default)]
-pub(super) struct Questions {
-    /// Nothing that the other site had answered by each moment is above its tick. The moments rise.
-    answered: VecDeque<(Moment, Tick)>,
-    asked_at: Moment,
-}
 
 impl Contacts {
     /// No write that `writer` had answered by `moment` is above this tick. If it has yet to say, it is asked.

@@ -3,6 +3,7 @@
 //! [`suspensions`] ends a lost holder's being an eager peer. [`panel`] gives this site witnesses, and [`vouching`] is its duty as
 //! a witness of others.
 
+mod earlier_fences;
 mod panel;
 mod review;
 mod suspensions;
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use tidemark_base::{Moment, SiteId};
 use tidemark_wire::promises::Marks;
 
-pub(super) use self::suspensions::lift_earlier_fences;
+pub(super) use self::earlier_fences::lift_earlier_fences;
 use super::intents::IntentClaim;
 
 #[derive(Default)]

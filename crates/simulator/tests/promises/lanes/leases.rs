@@ -81,6 +81,23 @@ fn a_retry_that_sells_out_gets_its_fence_with_its_lease() -> Script {
     cluster.finish().map(drop)
 }
 
+/// Its second try has lost at a `FOR UPDATE`, so the rehearsal does not come to the write.
+#[test]
+fn a_last_try_gets_the_fence_for_a_row_that_it_has_only_locked() -> Script {
+    let mut cluster = start()?;
+    let (node, slots) = (members(LOW)[0], place(&cluster, "slots", LOW));
+    let Place::Fixed(own) = slots else { unreachable!("it always exists") };
+    let queueing = Some(Queueing::Join(LockerId(1), vec![own.key(&[SCARCE])]));
+    let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+    let rehearsal = cluster.submit_with(node, vec![Op::Get(slots, SCARCE), Op::Fail], terms)?;
+    let leased_at = finished(&mut cluster, rehearsal)?.position.tick;
+    let sale = vec![add(&cluster, LOW, SCARCE, -1)];
+    let commit = cluster.submit_queueing(node, sale, Some(Queueing::Leave(LockerId(1))))?;
+    let waited = finished(&mut cluster, commit)?.position.tick.since(leased_at);
+    assert!(waited < LOCAL, "{waited:?}");
+    cluster.finish().map(drop)
+}
+
 /// By default a sell-out's answer waits for the holders, so it is the site's readers that show when it has committed.
 #[test]
 fn a_retry_that_sells_out_gets_its_fence_with_its_lease_by_default_too() -> Script {

@@ -96,6 +96,7 @@ impl LateLane {
             ran,
             if fences_queued { queued } else { &[] },
             &whole,
+            it.is_last_try(),
         );
         needs.fenced.add_deletions(&self.context, ran, it.is_last_try());
         if needs.writes_early

@@ -35,6 +35,7 @@ impl LateNeeds {
         ran: &Ran,
         queued: &[Bytes],
         whole: &[Fragment],
+        is_last_try: bool,
     ) -> Self {
         let mut needs =
             Self { fenced: Needs { all_fragments: written.clone(), ..Needs::default() }, ..Self::default() };
@@ -47,7 +48,13 @@ impl LateNeeds {
                     (needs.writes_late, needs.from) = (true, needs.from.max(late.from));
                     needs.ungranted = needs.ungranted.or((!late.missing.is_empty()).then_some(late.id));
                     needs.ungranting.extend_from_slice(&late.missing);
-                    if late.summary.is_some() { ran.summary_changes.within(own, fragment) } else { Some(&[][..]) }
+                    // A last try may change the summary of a row that its rehearsal has only locked.
+                    let is_only_locked = |key: &Bytes| Fragment::of(key) == fragment && !ran.discarded.contains(key);
+                    match late.summary {
+                        Some(_) if is_last_try && queued.iter().any(is_only_locked) => None,
+                        Some(_) => ran.summary_changes.within(own, fragment),
+                        None => Some(&[][..]),
+                    }
                 }
                 None => {
                     needs.writes_early = true;
