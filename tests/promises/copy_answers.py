@@ -72,7 +72,7 @@ def answer(connection, text, parameters):
 
 
 wrong, counts = [], collections.Counter()
-with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies.t]\nA = ["B"]\n[copies.u]\nA = ["B"]\n', "--memory", "256") as (_, sites):
+with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies.t]\nA = ["B"]\nB = ["A"]\n[copies.u]\nA = ["B"]\nB = ["A"]\n', "--memory", "256") as (_, sites):
     owner, holder = Connection(sites["A"]["dsn"]), Connection(sites["B"]["dsn"])
     before, drop, after = SCHEMA.partition("ALTER TABLE t DROP gone;")
     owner.run(before), owner.run(as_migration(drop))
