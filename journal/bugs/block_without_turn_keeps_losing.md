@@ -2,10 +2,12 @@
 
 **Open.** Each loss is a `40001`, with no effect. A review of the manual's exceptions listed it (P21).
 
-**Cause.** A retry's lease covers what a rehearsal of its last try reads and writes. There is no rehearsal of a block that is over 16 KiB, has computed for long, or has DDL (`is_short`, in `session/src/transaction/mod.rs`).
+**Cause.** A retry's lease covers the rows that its last try wrote, and what a rehearsal of that try reads. [Large and long blocks](large_block_keeps_losing.md) get one for their last try. These are left:
 
-**What is left to try.** Such a block could be rehearsed for its last try only. No attempt has been made.
+- A block with DDL. Its COMMIT waits for every site's fence, and any wait ends a lease. The fence would have to come before the block's first statement, and keep all sites' writers waiting for one client.
+- A row that only a large or long statement reads, and that the block does not write. No rehearsal shows it.
+- A block that takes longer than the longest turn, 300 ms. Other sites take a clock that stands much longer for stalled.
 
 `53T01` at a row that more blocks want than it can serve has no fix: a row serves one block at a time, so the excess must be refused or wait without bound.
 
-**Test.** `tests/defects/sessions/block_without_turn_keeps_losing.py`, which is expected to fail.
+**Test.** `tests/defects/sessions/block_without_turn_keeps_losing.py`, which is expected to fail, has the block with DDL.

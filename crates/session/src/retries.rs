@@ -60,7 +60,8 @@ struct Open {
 impl Retries {
     /// Whether the transaction retries a block that has lost to a conflict.
     pub fn awaits(&self, transaction: &Transaction, now: Moment) -> bool {
-        let hint = self.hint.as_ref().filter(|(hint, _)| matches!(hint.remedy, Remedy::Lease(_)));
+        let hint =
+            self.hint.as_ref().filter(|(hint, _)| matches!(hint.remedy, Remedy::Lease(_) | Remedy::LeaseForLastTry(_)));
         let both = hint.filter(|_| self.shed_kind.is_none()).zip(transaction.first_call());
         both.is_some_and(|((hint, ended), first)| is_retry(hint, *ended, &first.statement, now))
     }
@@ -80,7 +81,7 @@ impl Retries {
         let hint = self.hint.take().filter(|(hint, ended)| is_retry(hint, *ended, &open.first, now));
         let is_same_block = self.shed_kind.take().is_none_or(|kind| transaction.kind() == Some(kind));
         let mut remedy = hint.filter(|_| is_same_block).map(|(hint, _)| hint.remedy);
-        if let Some(lease @ Remedy::Lease(_)) = &remedy {
+        if let Some(lease @ (Remedy::Lease(_) | Remedy::LeaseForLastTry(_))) = &remedy {
             open.retry = transaction.kind().map(|kind| (kind, lease.clone()));
         }
         // It is taken even if the connection has its own, so that it is not left for a block that needs none.

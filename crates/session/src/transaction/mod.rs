@@ -476,8 +476,15 @@ impl Transaction {
             let rows: Vec<_> = wanted.take(QUEUED_ROWS_MAX).cloned().collect();
             let uses = self.interactive.as_ref().map(|it| it.uses_of(&rows, self.answered, row.as_ref()));
             let rows = (rows, uses.unwrap_or_default());
-            let earlier = self.leased_retry().or(self.refused_lease.as_deref());
-            self.rehearsal().and_then(|calls| RetryHint::for_write(calls, rows, self.client_time, earlier))
+            let earlier = match &self.remedy {
+                Some(Remedy::LeaseForLastTry(rehearsal)) => Some(&**rehearsal),
+                _ => self.leased_retry().or(self.refused_lease.as_deref()),
+            };
+            let remedy = if self.is_short() || earlier.is_some() { Remedy::Lease } else { Remedy::LeaseForLastTry };
+            self.program.calls.first().filter(|_| self.schema_changes.is_empty()).map(|first| {
+                let rehearsal = Rehearsal::new(self.cheap_calls(), rows, self.client_time, earlier);
+                Box::new(RetryHint { first: first.statement.clone(), remedy: remedy(Arc::new(rehearsal)) })
+            })
         };
         Cause::AnswerChanged { call, row, retry_hint }
     }
@@ -493,10 +500,20 @@ impl Transaction {
         }
     }
 
-    /// Its calls so far, as a program that has no effect, unless that would be too much work to ask of the leader.
-    fn rehearsal(&self) -> Option<Program> {
-        let calls = self.program.calls.iter().map(|call| Call { seen: None, won: None, ..call.clone() });
-        self.is_short().then(|| self.program.with_calls(calls.collect()))
+    /// As many of its calls as are little work for the leader, in a program that has no effect.
+    fn cheap_calls(&self) -> Program {
+        let is_long = self.interactive.as_ref().is_some_and(|interactive| interactive.is_long);
+        let mut room = INLINE_BYTES_MAX;
+        let fits = |call: &&Call| !is_long && room.checked_sub(call.bytes()).inspect(|&left| room = left).is_some();
+        // A ROLLBACK TO counts the calls that it undoes.
+        let has_all = self.is_short();
+        let calls = self.program.calls.iter().filter(fits).map(|call| Call {
+            seen: None,
+            won: None,
+            nesting: call.nesting.filter(|_| has_all),
+            ..call.clone()
+        });
+        self.program.with_calls(calls.collect())
     }
 
     /// Whether it costs little to run all its calls once more.

@@ -34,6 +34,8 @@ pub struct RetryHint {
 pub enum Remedy {
     /// Ask for a lease first.
     Lease(Arc<Rehearsal>),
+    /// Try once more without one. A long COMMIT that has a lease takes the whole site, which one chance loss does not justify.
+    LeaseForLastTry(Arc<Rehearsal>),
     /// Read, and if any of the rows has changed since this position, ask for a lease on it and read again.
     CompareAndSet(Position),
     /// Run these calls first, which moved the snapshot back.
@@ -42,7 +44,7 @@ pub enum Remedy {
 
 /// What the leader needs to give a block a lease before the block has sent its statements.
 pub struct Rehearsal {
-    /// The failed block's calls. The leader runs them, without effect, to see what they read and write.
+    /// The failed block's calls, but for costly ones. The leader runs them, without effect, to see what they read and write.
     pub program: Program,
     /// The rows that it wrote or selected FOR UPDATE. A rehearsal has the old parameters, so it may not get as far.
     pub rows: Vec<Bytes>,
@@ -52,6 +54,20 @@ pub struct Rehearsal {
 }
 
 impl Rehearsal {
+    /// For a failed block that wrote. If it was itself a retry, it has had the `earlier` one, and has most likely outlasted
+    /// its lease. If it failed sooner than the try before it, that one's calls say more. `rows` includes the earlier ones.
+    pub(super) fn new(
+        program: Program,
+        (rows, uses): (Vec<Bytes>, RowUses),
+        client_time: Duration,
+        earlier: Option<&Self>,
+    ) -> Self {
+        let lease = if earlier.is_some() { Duration::MAX } else { LEASE_PER_CLIENT_TIME * client_time };
+        let uses = (earlier.is_none() && uses != RowUses::default()).then(|| Box::new(uses));
+        let longer = earlier.filter(|earlier| continues(&earlier.program, &program));
+        Self { program: longer.map_or(program, |earlier| earlier.program.clone()), rows, lease, uses }
+    }
+
     /// For other blocks of the same kind. A row that the `earlier` one did not have, such as its own seat, is unlikely to be theirs,
     /// and would only keep them all from having leases side by side.
     pub fn for_rows_shared_with(&self, earlier: &Self) -> Self {
@@ -65,24 +81,6 @@ impl Rehearsal {
 }
 
 impl RetryHint {
-    /// For a failed block that wrote. If it was itself a retry, it has had the `earlier` hint, and has most likely outlasted
-    /// its lease. If it failed sooner than the try before it, that one's calls say more. `rows` includes the earlier ones.
-    pub(super) fn for_write(
-        program: Program,
-        (rows, uses): (Vec<Bytes>, RowUses),
-        client_time: Duration,
-        earlier: Option<&Rehearsal>,
-    ) -> Option<Box<Self>> {
-        let first = program.calls.first()?.statement.clone();
-        let lease = if earlier.is_some() { Duration::MAX } else { LEASE_PER_CLIENT_TIME * client_time };
-        let uses = (earlier.is_none() && uses != RowUses::default()).then(|| Box::new(uses));
-        let rehearsal = match earlier.filter(|earlier| continues(&earlier.program, &program)) {
-            Some(earlier) => Rehearsal { program: earlier.program.clone(), rows, lease, uses },
-            None => Rehearsal { program, rows, lease, uses },
-        };
-        Some(Box::new(Self { first, remedy: Remedy::Lease(Arc::new(rehearsal)) }))
-    }
-
     /// `program` is a failed block that only read, of whose calls `answered` had been answered.
     pub(super) fn for_read(mut program: Program, answered: usize) -> Option<Box<Self>> {
         let first = program.calls.first()?.statement.clone();
