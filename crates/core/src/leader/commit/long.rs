@@ -40,7 +40,8 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Position, Stop, Workload};
 
-use self::standing::{Lack, Standing};
+use self::memory_queue::needs_another_site;
+use self::standing::{Lack, Precedence, Standing};
 use super::key_hold::KeyHold;
 use super::last_run::LastRun;
 use super::transaction::Transaction;
@@ -167,8 +168,7 @@ struct Launch {
     /// If it is a [`Rerun`], how long the run before it took.
     first_run: Option<Duration>,
     is_spare: bool,
-    /// Whether it must leave the memory to an older one.
-    gives_way: bool,
+    precedence: Precedence,
 }
 
 /// Whether a transaction may have the site to itself again before `alone_from`.
@@ -391,7 +391,7 @@ impl LongRuns {
             _ => {}
         }
         let holds_keys = self.key_hold.as_ref().is_some_and(|hold| hold.id == id && !hold.has_run);
-        let is_behind_another = self.is_behind_another(now, id);
+        let precedence = self.precedence(now, id);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
         let at = pending.frontier.next_position(transaction.lane);
         let spoilt_run = long.spoilt_run.take();
@@ -421,10 +421,11 @@ impl LongRuns {
             return Next::Judge(ran);
         }
         // Other writes wait for one that has the site, or has fenced the catalog.
-        let gives_way = is_behind_another && !is_alone && transaction.time_for_fencing.is_zero();
+        let is_awaited = is_alone || !transaction.time_for_fencing.is_zero();
+        let precedence = if is_awaited { Precedence::InTurn } else { precedence };
         let lacks_memory = long.memory.lack.is_some_and(|(lack, _)| {
             let pool = self.context.memory_of(transaction.sender, Workload::Write);
-            gives_way || lack == Lack::PoolWasFull && !pool.is_mostly_free()
+            precedence == Precedence::GivesWay || lack == Lack::PoolWasFull && !pool.is_mostly_free()
         });
         let first_run = if let Rerun::Due(took) = long.rerun { Some(took) } else { None };
         let first_run = first_run.filter(|_| is_alone && limit.is_none());
@@ -458,7 +459,7 @@ impl LongRuns {
             view,
             pending,
             (id, transaction),
-            Launch { is_alone, goes_first, interrupts, first_run, is_spare, gives_way },
+            Launch { is_alone, goes_first, interrupts, first_run, is_spare, precedence },
         )
     }
 
@@ -468,7 +469,7 @@ impl LongRuns {
         view: &Arc<View>,
         pending: &Pending,
         (id, transaction): (TransactionId, &Transaction),
-        Launch { is_alone, goes_first, interrupts, first_run, is_spare, gives_way }: Launch,
+        Launch { is_alone, goes_first, interrupts, first_run, is_spare, precedence }: Launch,
     ) -> Next {
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
         if let Some(keys) = long.keys_to_hold.take().filter(|_| is_alone && !goes_first && first_run.is_none()) {
@@ -503,7 +504,7 @@ impl LongRuns {
             false => client_deadline.unwrap_or(now + tuning.limits.background_time_max),
         };
         take_place(&mut self.running, Running { id, sender, since: now, is_spare, has_site: holds_writes, crowd: 0 });
-        (long.started_at, long.has_gone_first, long.memory.gives_way) = (now, goes_first, gives_way);
+        (long.started_at, long.has_gone_first, long.memory.precedence) = (now, goes_first, precedence);
         // A run that has noticed its deadline may still take a while to come back, on a busy machine.
         long.abandon_at = Some(deadline + tuning.limits.exclusive_time_max);
         let mut frontier = pending.frontier.clone();
@@ -513,7 +514,7 @@ impl LongRuns {
             program: transaction.program.clone(),
             sender,
             is_spare,
-            may_reserve: !gives_way,
+            may_reserve: precedence != Precedence::GivesWay,
             view: view.clone(),
             frontier,
             overlay: is_alone.then(|| pending.overlay.clone()),
@@ -546,8 +547,13 @@ impl LongRuns {
         }
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
-        let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
-        let lack = if long.memory.gives_way { Lack::GaveWay } else { Lack::PoolWasFull };
+        let has_passed = long.memory.precedence == Precedence::Passes;
+        let is_crowded_out = ran.result == Err(Stop::OutOfMemory)
+            || has_passed
+                && ran.result.is_ok()
+                && needs_another_site(&self.context, &pending.frontier, transaction.lane, &ran);
+        long.memory.has_passed_in_vain |= has_passed && is_crowded_out;
+        let lack = if long.memory.precedence == Precedence::InTurn { Lack::PoolWasFull } else { Lack::GaveWay };
         long.memory.lack = is_crowded_out.then_some((lack, now));
         if is_crowded_out && lack == Lack::PoolWasFull {
             self.turned_away.insert(id);

@@ -5,19 +5,42 @@
 //!
 //! One keeps its memory while it waits for another site. If that wait is in vain, those in the queue have sat through it too. So if one of
 //! them then has the same wait, it gets only what is left of its time. A slow site therefore holds the queue up once, and not once for each.
+//!
+//! While the queue stands for such a wait, each later transaction gets one run with the memory that is left. If it fits and needs no other
+//! site, it *passes*, and soon gives that memory back. Otherwise it keeps its place.
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, Workload};
+use tidemark_base::{Lane, Moment, Workload};
 
-use super::standing::{Awaited, Lack, Standing};
+use super::standing::{Awaited, Lack, Precedence, Standing};
 use super::{Long, LongRuns, Stage};
+use crate::context::Context;
+use crate::leader::commit::needs::Needs;
 use crate::leader::commit::transactions::Transactions;
 use crate::leader::commit::waiting::TransactionId;
+use crate::run::Ran;
+use crate::site::Frontier;
 
 impl LongRuns {
-    /// Whether the transaction must leave the memory to an older one.
-    pub(super) fn is_behind_another(&self, now: Moment, id: TransactionId) -> bool {
+    pub(super) fn precedence(&self, now: Moment, id: TransactionId) -> Precedence {
+        if !self.is_behind_another(now, id) {
+            return Precedence::InTurn;
+        }
+        let Long { sender, memory, .. } = &self.transactions[&id];
+        let of_role =
+            || self.transactions.values().filter(|long| long.sender.map(|it| it.role) == sender.map(|it| it.role));
+        // Its first run shows whether it needs any.
+        let may_pass = memory.lack.is_some()
+            && !memory.has_passed_in_vain
+            && of_role().any(|long| long.keeps_result() && long.memory.waits_in_turn())
+            && !of_role().any(Long::is_running)
+            && !self.context.memory_of(*sender, Workload::Write).is_mostly_free();
+        if may_pass { Precedence::Passes } else { Precedence::GivesWay }
+    }
+
+    /// Whether an older transaction is next to get memory.
+    fn is_behind_another(&self, now: Moment, id: TransactionId) -> bool {
         let sender = self.transactions[&id].sender;
         let is_of_role = |long: &Long| long.sender.map(|it| it.role) == sender.map(|it| it.role);
         let is_next = |long: &Long| match long.memory.lack {
@@ -67,6 +90,13 @@ impl LongRuns {
             sat_through.push((awaited.clone(), time + until.since(since.max(counted_until)), until.max(counted_until)));
         }
     }
+}
+
+/// Whether the run would have to wait for an eager peer, or for a copy.
+pub(super) fn needs_another_site(context: &Context, frontier: &Frontier, lane: Lane, ran: &Ran) -> bool {
+    !Needs::of(context, ran.writes.keys(), ran.ranges()).peers.is_empty()
+        || ran.schema_change.is_some()
+        || ran.reads.row_limit(context, frontier, frontier.next_position(lane)).is_some()
 }
 
 impl Long {

@@ -12,12 +12,25 @@ use crate::leader::commit::waiting::Blocker;
 pub(super) struct Standing {
     /// Why its latest run got no memory, and when that ended.
     pub lack: Option<(Lack, Moment)>,
-    /// Whether its latest run was to leave the memory to an older transaction.
-    pub gives_way: bool,
+    /// That of its latest run.
+    pub precedence: Precedence,
+    /// Whether it has tried to pass, and did not fit or needed another site.
+    pub has_passed_in_vain: bool,
     /// What it last waited for while it had memory, from when and until when.
     pub wait: Option<(Awaited, Moment, Moment)>,
     /// The waits in vain that it has queued behind: for how long in all, and until when.
     pub sat_through: Vec<(Awaited, Duration, Moment)>,
+}
+
+/// Whether a run may take memory.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Precedence {
+    #[default]
+    InTurn,
+    /// It may use what an older transaction cannot use yet, but not keep that through a wait for another site.
+    Passes,
+    /// It must leave the memory to an older transaction.
+    GivesWay,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +45,13 @@ pub(super) enum Awaited {
     Grants(Sites),
     Catalog(SiteId),
     Clock(Lane),
+}
+
+impl Standing {
+    /// One that has passed lets no others pass, or the queue might never move.
+    pub fn waits_in_turn(&self) -> bool {
+        self.wait.is_some() && self.precedence == Precedence::InTurn
+    }
 }
 
 impl Awaited {
