@@ -84,6 +84,8 @@ pub(crate) struct ProbeJob {
 pub(crate) struct ProbeResult {
     pub ticket: Ticket,
     pub took: Duration,
+    /// For how much of that it had a processor.
+    pub computed: Duration,
     /// Whether a leader would have moved it to a background thread.
     pub is_long: bool,
 }
@@ -124,8 +126,10 @@ impl BackgroundJob {
 impl BackgroundResult {
     /// Says for how long the job had a processor. Otherwise it is taken to have had one throughout.
     pub fn note_processor_time(&mut self, time: Duration) {
-        if let Ok(Done::Long(result)) = &mut self.done {
-            result.computed = time;
+        match &mut self.done {
+            Ok(Done::Long(result)) => result.computed = time,
+            Ok(Done::Probed(result)) => result.computed = time,
+            _ => {}
         }
     }
 
@@ -182,7 +186,16 @@ impl ProbeJob {
                 .execute(&self.program);
         // A failure of this node's disk is not the request's fault.
         let is_long = ran.is_ok_and(|ran| ran.result == Err(Stop::OutOfTime));
-        ProbeResult { ticket: self.ticket, took: clock().since(began), is_long }
+        let took = clock().since(began);
+        ProbeResult { ticket: self.ticket, took, computed: took, is_long }
+    }
+}
+
+impl ProbeResult {
+    /// Whether the request may have held a leader's thread for `span`, if so many `leaders` have had it. A probe that was slow
+    /// without computing has most likely waited for a core, which the request is blamed for only the second time.
+    pub fn is_suspect(&self, leaders: u32, span: Duration) -> bool {
+        self.computed >= span || leaders > 1 && (self.is_long || self.took >= span)
     }
 }
 
@@ -192,5 +205,23 @@ impl CatalogJob {
         let (view, budget) = (&self.view, Budget { units, interrupted: &|| false, sender: None });
         let mut run = Run::new(view, &view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget);
         view.context.executor.catalog_uses(&mut run).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_whose_probe_only_waited_for_a_core_goes_to_a_second_leader_but_not_to_a_third() {
+        let (took, span) = (Duration::from_millis(240), Duration::from_millis(200));
+        let is_suspect = |processor_time, leaders| {
+            let probe = ProbeResult { ticket: Ticket(1), took, computed: took, is_long: false };
+            let mut result = BackgroundResult { term: Term::default(), done: Ok(Done::Probed(probe)) };
+            result.note_processor_time(processor_time);
+            matches!(result.done, Ok(Done::Probed(probe)) if probe.is_suspect(leaders, span))
+        };
+        let brief = Duration::from_micros(50);
+        assert_eq!([is_suspect(brief, 1), is_suspect(brief, 2), is_suspect(took, 1)], [false, true, true]);
     }
 }

@@ -8,7 +8,7 @@
 //! But the request may be what silenced that leader, and would then silence the next, and leave the site without a
 //! majority. So before a request goes to a second leader, this node *probes* it: it runs the request on a background thread,
 //! on its own rows, with the budget that a leader's own thread would give it. That takes microseconds for an ordinary
-//! request, whose client notices nothing. One that holds the thread for half an election timeout is refused, with no effect.
+//! request, whose client notices nothing. One that computes for half an election timeout is refused, with no effect.
 //! A probe cannot tell what a long transaction does later on, so one of those goes to a second leader but not to a third.
 
 mod answers;
@@ -352,12 +352,10 @@ impl Gateway {
             outputs.push(Output::RunInBackground(BackgroundJob { term, job: Job::Probe(job) }));
             None
         });
-        match *probe {
+        match probe {
             None => Clearance::Pending,
-            Some(ProbeResult { took, is_long, .. })
-                if took >= self.context.tuning.timeouts.election / 2 || is_long && open.leaders > 1 =>
-            {
-                tracing::warn!(?took, open.leaders, "refusing a request that may have silenced a leader");
+            Some(probe) if probe.is_suspect(open.leaders, self.context.tuning.timeouts.election / 2) => {
+                tracing::warn!(took = ?probe.took, open.leaders, "refusing a request that may have silenced a leader");
                 Clearance::Denied
             }
             Some(_) => Clearance::Granted,

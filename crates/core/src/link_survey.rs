@@ -32,6 +32,11 @@ const ROUNDS_TO_WIN: u32 = 3;
 /// If only the link between two leaders is cut, either site can mend that. Were both to hand over at once, their new
 /// leaders might be cut off from each other too. So one of the two sites waits for this many rounds instead.
 const ROUNDS_TO_WIN_SECOND: u32 = 6;
+/// An overloaded leader's echoes wait behind its work, and a successor would begin with all of that work at once. So if that
+/// explains its slowness, it first has this many rounds to shed the work. If it is slow even then, its machine may be to blame.
+const ROUNDS_TO_WIN_UNDER_LOAD: u32 = 20;
+/// For the end of the turn that sends the probe, for the one that releases it, and for the one that takes the echo.
+const WAITS_PER_ECHO: u32 = 3;
 /// A leader's own traffic can be what slows its links, and would slow its successor's as well. So a member that has
 /// handed over for slowness does not take over for slowness within this time.
 const SLOWNESS_BACKOFF: Duration = Duration::from_secs(10);
@@ -104,6 +109,7 @@ impl LinkSurvey {
     pub fn lead(
         &mut self,
         now: Moment,
+        delay_from_overload: Duration,
         troubled: impl FnOnce() -> BTreeSet<SiteId>,
         outputs: &mut Vec<Output>,
     ) -> Vec<u8> {
@@ -132,7 +138,13 @@ impl LinkSurvey {
                 continue;
             }
             let streak = streaks.get(member).unwrap_or(&0) + 1;
-            let needed = if advantage == Advantage::ReachOfLeaders { ROUNDS_TO_WIN_SECOND } else { ROUNDS_TO_WIN };
+            let needed = match advantage {
+                Advantage::ReachOfLeaders => ROUNDS_TO_WIN_SECOND,
+                Advantage::Speed if !has_far_slower_link(&self.own, report, WAITS_PER_ECHO * delay_from_overload) => {
+                    ROUNDS_TO_WIN_UNDER_LOAD
+                }
+                Advantage::Reach | Advantage::Speed => ROUNDS_TO_WIN,
+            };
             if streak < needed {
                 self.streaks.insert(*member, streak);
                 continue;
@@ -193,7 +205,8 @@ fn advantage_over(report: &Report, leader: &Report, site: SiteId) -> Option<Adva
             Some(if report.links.iter().any(is_ours_to_mend) { Advantage::Reach } else { Advantage::ReachOfLeaders })
         }
         Ordering::Equal => {
-            let is_faster = has_far_slower_link(leader, report) && !has_far_slower_link(report, leader);
+            let is_faster = has_far_slower_link(leader, report, Duration::ZERO)
+                && !has_far_slower_link(report, leader, Duration::ZERO);
             (is_faster && !report.was_lately_slow).then_some(Advantage::Speed)
         }
     }
@@ -204,13 +217,43 @@ fn reach(report: &Report) -> usize {
     report.links.values().map(|link| 1 + usize::from(link.reaches_leader)).sum()
 }
 
-/// Whether its round trip to any site is far longer than the other member's.
-fn has_far_slower_link(report: &Report, other: &Report) -> bool {
+/// Whether its round trip to any site is far longer than the other member's, even without what is `excused`.
+fn has_far_slower_link(report: &Report, other: &Report, excused: Duration) -> bool {
     let mut both = report.links.iter().filter_map(|(site, link)| Some((link, other.links.get(site)?)));
-    both.any(|(link, others)| is_far_slower(link.round_trip, others.round_trip))
+    both.any(|(link, others)| is_far_slower(link.round_trip.saturating_sub(excused), others.round_trip))
 }
 
 /// Whether a round trip is longer than the `usual` one by more than jitter and a busy machine would explain.
 pub(crate) fn is_far_slower(round_trip: Duration, usual: Duration) -> bool {
     round_trip > usual.saturating_add(usual / 4).saturating_add(Duration::from_millis(80))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{Placement, PlacementSpec};
+
+    use super::*;
+    use crate::context::testing::context_at;
+
+    /// After how many rounds a leader hands over whose echoes take 240 ms, where a follower's take 40.
+    fn rounds_until_handover(delay_from_overload: u64) -> Option<u32> {
+        let sites = [("A".into(), 3), ("B".into(), 1)].into();
+        let context = context_at("A", Placement::new(PlacementSpec { sites, ..PlacementSpec::default() }));
+        let (node, millis) = (|site, member| NodeId { site: SiteId(site), member }, Duration::from_millis);
+        let (mut survey, outputs) = (LinkSurvey::new(context, node(0, 0)), &mut Vec::new());
+        (0..40).find(|&round| {
+            let sent = Moment(0) + ROUND * round;
+            let better = survey.lead(sent, millis(delay_from_overload), || [SiteId(1)].into(), outputs);
+            let links = [(SiteId(1), Link { reaches_leader: true, round_trip: millis(40) })].into();
+            let report = SurveyMessage::Report(Report { links, was_lately_slow: false });
+            survey.handle(sent, node(0, 1), report, true, outputs);
+            survey.handle(sent + millis(240), node(1, 0), SurveyMessage::Echo { sent, is_leader: true }, true, outputs);
+            !better.is_empty()
+        })
+    }
+
+    #[test]
+    fn a_leader_that_is_slow_from_its_own_work_first_has_time_to_shed_that() {
+        assert_eq!([0, 10, 70].map(rounds_until_handover), [Some(3), Some(3), Some(20)]);
+    }
 }

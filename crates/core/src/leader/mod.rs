@@ -480,6 +480,10 @@ impl Leader {
         self.contacts.troubled(now)
     }
 
+    pub fn delay_from_overload(&self, now: Moment) -> Duration {
+        self.scheduler.delay_from_overload(now)
+    }
+
     pub fn touches(&self, now: Moment) -> Vec<Touch> {
         self.contacts.touches(now)
     }

@@ -71,7 +71,7 @@ impl Node {
     pub(super) fn hand_over_if_cut_off(&mut self, now: Moment) {
         let Some(leader) = &self.leader else { return };
         let troubled = || leader.troubled_sites(now).chain(self.detours.in_use(now).map(|(site, _)| site)).collect();
-        let better = self.survey.lead(now, troubled, &mut self.outbox);
+        let better = self.survey.lead(now, leader.delay_from_overload(now), troubled, &mut self.outbox);
         if !better.is_empty() && self.consensus.offer_leadership(now, &better) {
             tracing::warn!("another node of this site has better links to the other sites; handing over");
         }

@@ -34,6 +34,8 @@ pub(in crate::leader) struct Admission {
     pace: Duration,
     /// When the last poll began, and how many it ran, if it had to leave others for the next.
     cut_short: Option<(Moment, u32)>,
+    /// The longest time from such a poll to the next that has lately been seen, and when.
+    longest_turn: (Duration, Moment),
     /// When the backlog first and last was too long, in the present spell.
     spell: Option<(Moment, Moment)>,
     /// Since when the queue has been too long, with no break.
@@ -52,6 +54,7 @@ impl Admission {
             dormant: 0,
             pace: Duration::ZERO,
             cut_short: None,
+            longest_turn: (Duration::ZERO, Moment(0)),
             spell: None,
             queue_long_since: None,
             shedding_until: Moment(0),
@@ -59,12 +62,19 @@ impl Admission {
     }
 
     /// The core has no clock of its own, but a poll that was cut short is followed at once by another.
-    pub fn note_poll(&mut self, now: Moment) {
-        if let Some((began, runs)) = self.cut_short.take().filter(|&(_, runs)| runs > 0) {
+    /// Returns how long ago that one began, if it was.
+    pub fn note_poll(&mut self, now: Moment) -> Duration {
+        let Some((began, runs)) = self.cut_short.take() else { return Duration::ZERO };
+        let turn = now.since(began);
+        if turn > self.longest_turn.0 || now.since(self.longest_turn.1) > BURST {
+            self.longest_turn = (turn, now);
+        }
+        if runs > 0 {
             // One stall of the process says little about its pace.
-            let sample = (now.since(began) / runs).min(4 * self.pace.max(Duration::from_micros(10)));
+            let sample = (turn / runs).min(4 * self.pace.max(Duration::from_micros(10)));
             self.pace = (self.pace * 7 + sample) / 8;
         }
+        turn
     }
 
     pub fn note_cut_short(&mut self, now: Moment, runs: u32) {
@@ -74,6 +84,12 @@ impl Admission {
     /// Whether the thread is busy enough that it pays to have others do its cold reads.
     pub fn is_busy(&self, waiting: usize) -> bool {
         waiting >= self.shed_from && self.pace * waiting as u32 > self.work_max / 6
+    }
+
+    /// While it has more work than it can do: how long a message may wait behind that work.
+    pub fn delay_from_overload(&self, now: Moment) -> Duration {
+        let is_overloaded = now < self.shedding_until || self.spell.is_some_and(|(_, last)| now.since(last) < CALM);
+        if is_overloaded { self.longest_turn.0 } else { Duration::ZERO }
     }
 
     /// `count` says how many of the `open` transactions are no work for the near future. It is called only if that matters.

@@ -4,6 +4,7 @@
 //! The node's thread must also serve the log and the network, so it does only a bounded amount of this work in a poll.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_base::{Keys, Moment, Stop};
 
@@ -21,6 +22,9 @@ use crate::{Budget, DiskError, Term, View};
 /// With a late lane, a poll does only this part of the usual work, which takes about half a millisecond. Local writes
 /// are waiting for the log meanwhile, and would otherwise wait for the whole of a tide's batch.
 const SHORT_POLL_PARTS: u64 = 8;
+/// While work is left over, a poll does one such part for each span of this length since the last poll. Taking in requests and
+/// refusing them could otherwise leave almost no time for those that were accepted.
+const TURN_PER_PART: Duration = Duration::from_millis(2);
 
 pub(in crate::leader) struct Execution {
     context: Arc<Context>,
@@ -37,9 +41,15 @@ impl Execution {
         Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0, allowance: 0 }
     }
 
-    pub fn begin_poll(&mut self, pending: &mut Pending) {
-        let parts = if pending.frontier.has_late_lane() { SHORT_POLL_PARTS } else { 1 };
-        (self.spent, self.runs, self.allowance) = (0, 0, self.context.tuning.limits.serial_units_max.div_ceil(parts));
+    /// `turn` is the time since the last poll, if that left work over.
+    pub fn begin_poll(&mut self, pending: &mut Pending, turn: Duration) {
+        let parts = match pending.frontier.has_late_lane() {
+            true => (turn.div_duration_f32(TURN_PER_PART) as u64).clamp(1, SHORT_POLL_PARTS),
+            false => SHORT_POLL_PARTS,
+        };
+        let whole = self.context.tuning.limits.serial_units_max;
+        (self.spent, self.runs) = (0, 0);
+        self.allowance = whole.div_ceil(SHORT_POLL_PARTS).saturating_mul(parts).min(whole);
         self.long.follow_writes(pending);
     }
 
@@ -113,5 +123,30 @@ impl Execution {
         #[cfg(debug_assertions)]
         crate::run::audit::compare(&kept, run_with);
         Ok(kept)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{Placement, PlacementSpec, Tick};
+    use tidemark_wire::event::Event;
+
+    use super::*;
+    use crate::MemoryStore;
+    use crate::context::testing::context_at;
+    use crate::site::SiteState;
+
+    #[test]
+    fn accepted_work_keeps_its_share_of_a_thread_whose_turns_grow_long() {
+        let placement = Placement::new(PlacementSpec { sites: [("A".into(), 1)].into(), ..PlacementSpec::default() });
+        let context = context_at("A", placement);
+        let state = SiteState::load(&MemoryStore::default(), context.placement(), context.site).unwrap();
+        let (mut pending, mut execution) = (Pending::new(context.clone(), &state), Execution::new(context, Term(1)));
+        pending.record(Event::SplitLanes(Tick(20)));
+        let work_after = |millis| {
+            execution.begin_poll(&mut pending, Duration::from_millis(millis));
+            execution.allowance
+        };
+        assert_eq!([0, 3, 8, 100].map(work_after), [3750, 3750, 15_000, 30_000]);
     }
 }

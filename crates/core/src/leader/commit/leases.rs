@@ -64,6 +64,8 @@ struct Lease {
     stops_clock: bool,
     /// Whether a transaction is waiting for it that would miss its own turn or tide if the clock moved on.
     is_awaited: bool,
+    /// False if a node gave it when the clock had been held for too long already.
+    may_hold_clock: bool,
     until: Moment,
 }
 
@@ -99,6 +101,7 @@ impl Leases {
             has_commit_arrived: false,
             stops_clock: join.is_retry && depends_on_clock || needs_open_fence,
             is_awaited: false,
+            may_hold_clock: true,
             until: now + if is_long { tuning.leases.retry_lease_max.max(asked) } else { tuning.leases.lease_max },
             rows,
             reads,
@@ -117,8 +120,12 @@ impl Leases {
         if frontier.has_late_lane() && !rows.iter().any(is_late) || self.leases.iter().any(is_in_way) {
             return;
         }
+        let lane = if frontier.has_late_lane() { Lane::Late } else { Lane::Early };
+        // It cannot be made to wait for a step, and at a busy site one always begins before the last has ended.
+        let may_hold_clock =
+            !self.has_held_for(self.context.tuning.leases.lease_hold_max, now, lane, frontier.clock(lane));
         let lease = self.leases.entry(locker).or_insert_with(|| Lease {
-            lane: if frontier.has_late_lane() { Lane::Late } else { Lane::Early },
+            lane,
             claims: Claims::default(),
             has_standing_fence: false,
             rows: Vec::new(),
@@ -131,6 +138,7 @@ impl Leases {
             has_commit_arrived: false,
             stops_clock: false,
             is_awaited: false,
+            may_hold_clock,
             until: now + self.context.tuning.leases.lease_max,
         });
         for key in rows {
@@ -280,7 +288,7 @@ impl Leases {
             let limit = lease.reads.limit(&self.context, frontier, at);
             limit.is_some_and(|limit| limit.fence.is_some() && limit.lane == Lane::Early)
         };
-        let holds = self.leases.values().filter(|lease| lease.lane == Lane::Early).any(|lease| {
+        let holds = self.with_say_over(Lane::Early).any(|lease| {
             lease.stops_clock || is_at_tide && (lease.has_standing_fence || lease.is_awaited) || meets_fence(lease)
         });
         let clock = frontier.clock(Lane::Early);
@@ -306,7 +314,7 @@ impl Leases {
     /// Whether moving the late clock to `step` would cost a block its chance.
     pub fn holds_late_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick) -> bool {
         let at = Position::start_of(step, self.context.rank());
-        let holds = self.leases.values().filter(|lease| lease.lane == Lane::Late).any(|lease| {
+        let holds = self.with_say_over(Lane::Late).any(|lease| {
             lease.stops_clock || lease.is_awaited || lease.reads.limit(&self.context, frontier, at).is_some()
         });
         holds && note_hold(&mut self.late_held, now, frontier.clock(Lane::Late))
@@ -315,6 +323,11 @@ impl Leases {
     /// When the next lease expires.
     pub fn wake_at(&self) -> Moment {
         self.leases.values().map(|lease| lease.until).chain(self.lingers_until).min().unwrap_or(Moment::MAX)
+    }
+
+    /// The leases that may hold the clock of `lane`.
+    fn with_say_over(&self, lane: Lane) -> impl Iterator<Item = &Lease> {
+        self.leases.values().filter(move |lease| lease.lane == lane && lease.may_hold_clock)
     }
 
     /// Whether a step of the clock alone can change what `read` finds: other sites write those rows, or the other lane.
@@ -400,4 +413,29 @@ fn note_hold(held: &mut Option<(Tick, Moment)>, now: Moment, clock: Tick) -> boo
 
 fn has_any<'a>(reads: &Reads, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
     keys.any(|key| reads.iter().any(|read| read.keys.contains(key)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{LayoutId, Placement, PlacementSpec, TableId};
+
+    use super::*;
+    use crate::context::testing::context_at;
+
+    #[test]
+    fn leases_on_free_rows_do_not_hold_the_clock_for_ever_by_overlapping() {
+        let placement = Placement::new(PlacementSpec { sites: [("A".into(), 1)].into(), ..PlacementSpec::default() });
+        let context = context_at("A", placement);
+        let table = TableId { layout: LayoutId::PRIVATE, serial: 1 };
+        let fragment = Fragment { table, owner: context.placement().owner_of(context.site) };
+        let (frontier, mut leases) = (Frontier::new(context.site, context.rank()), Leases::new(context));
+        let is_held_at = |&millis: &u8| {
+            let now = Moment(0) + Duration::from_millis(millis.into());
+            leases.expired(now).into_iter().for_each(|locker| drop(leases.end(locker, &mut Waiting::default())));
+            leases.protect(now, &frontier, LockerId(millis.into()), vec![fragment.key(&[millis])]);
+            leases.note_awaited();
+            leases.holds_early_clock(now, &frontier, Tick(1000), true)
+        };
+        assert_eq!((0..=250).step_by(10).take_while(is_held_at).last(), Some(60));
+    }
 }

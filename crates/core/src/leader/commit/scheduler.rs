@@ -17,6 +17,7 @@ mod staging;
 mod waits;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_base::{Moment, Position, Tick};
 use tidemark_wire::event::Event;
@@ -95,6 +96,10 @@ impl Scheduler {
 
     pub fn open_count(&self) -> usize {
         self.transactions.len()
+    }
+
+    pub fn delay_from_overload(&self, now: Moment) -> Duration {
+        self.admission.delay_from_overload(now)
     }
 
     /// Whether blocks are waiting for another block's next request.
@@ -178,9 +183,9 @@ impl Scheduler {
     }
 
     pub fn begin_poll(&mut self, env: &mut Environment) {
-        self.admission.note_poll(env.now);
+        let turn = self.admission.note_poll(env.now);
         env.outputs.extend(self.prefetch.start_jobs(env.view, env.pending).map(Output::RunInBackground));
-        self.execution.begin_poll(env.pending);
+        self.execution.begin_poll(env.pending, turn);
         if self.execution.long.has_site() {
             self.leases.allow_for_long_run(env.now);
         }
