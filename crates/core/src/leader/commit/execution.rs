@@ -32,24 +32,28 @@ pub(in crate::leader) struct Execution {
     /// The work done in this poll, in the units of [`tidemark_base::Access::spend`], and the number of runs.
     spent: u64,
     runs: u32,
-    /// How much work this poll may do.
+    /// How much work this poll may do, and how many of the [`SHORT_POLL_PARTS`] that is.
     allowance: u64,
+    parts: u64,
 }
 
 impl Execution {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0, allowance: 0 }
+        Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0, allowance: 0, parts: 1 }
     }
 
     /// `turn` is the time since the last poll, if that left work over.
     pub fn begin_poll(&mut self, pending: &mut Pending, turn: Duration) {
         let parts = match pending.frontier.has_late_lane() {
-            true => (turn.div_duration_f32(TURN_PER_PART) as u64).clamp(1, SHORT_POLL_PARTS),
+            // Its followers must go on hearing from it, however starved the machine is.
+            true if turn > 2 * self.context.tuning.timeouts.heartbeat => self.parts / 2,
+            true => (turn.div_duration_f32(TURN_PER_PART) as u64).min(self.parts + 1),
             false => SHORT_POLL_PARTS,
         };
+        self.parts = parts.clamp(1, SHORT_POLL_PARTS);
         let whole = self.context.tuning.limits.serial_units_max;
         (self.spent, self.runs) = (0, 0);
-        self.allowance = whole.div_ceil(SHORT_POLL_PARTS).saturating_mul(parts).min(whole);
+        self.allowance = whole.div_ceil(SHORT_POLL_PARTS).saturating_mul(self.parts).min(whole);
         self.long.follow_writes(pending);
     }
 
@@ -147,6 +151,6 @@ mod tests {
             execution.begin_poll(&mut pending, Duration::from_millis(millis));
             execution.allowance
         };
-        assert_eq!([0, 3, 8, 100].map(work_after), [3750, 3750, 15_000, 30_000]);
+        assert_eq!([0, 3, 50, 50, 50, 200, 0].map(work_after), [1, 1, 2, 3, 4, 2, 1].map(|parts| parts * 3750));
     }
 }

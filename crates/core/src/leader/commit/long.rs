@@ -554,7 +554,9 @@ impl LongRuns {
                 && needs_another_site(&self.context, &pending.frontier, transaction.lane, &ran);
         long.memory.has_passed_in_vain |= has_passed && is_crowded_out;
         let lack = if long.memory.precedence == Precedence::InTurn { Lack::PoolWasFull } else { Lack::GaveWay };
-        long.memory.lack = is_crowded_out.then_some((lack, now));
+        // One that has tried to pass has been in the queue all along.
+        let since = long.memory.lack.filter(|_| has_passed).map_or(now, |(_, since)| since);
+        long.memory.lack = is_crowded_out.then_some((lack, since));
         if is_crowded_out && lack == Lack::PoolWasFull {
             self.turned_away.insert(id);
         } else {
