@@ -40,7 +40,6 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Position, Stop, Workload};
 
-use self::memory_queue::needs_another_site;
 use self::standing::{Lack, Precedence, Standing};
 use super::key_hold::KeyHold;
 use super::last_run::LastRun;
@@ -551,7 +550,7 @@ impl LongRuns {
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory)
             || has_passed
                 && ran.result.is_ok()
-                && needs_another_site(&self.context, &pending.frontier, transaction.lane, &ran);
+                && Self::needs_another_site(&self.context, &pending.frontier, transaction.lane, &ran);
         long.memory.has_passed_in_vain |= has_passed && is_crowded_out;
         let lack = if long.memory.precedence == Precedence::InTurn { Lack::PoolWasFull } else { Lack::GaveWay };
         // One that has tried to pass has been in the queue all along.

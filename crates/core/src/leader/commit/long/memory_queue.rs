@@ -39,6 +39,13 @@ impl LongRuns {
         if may_pass { Precedence::Passes } else { Precedence::GivesWay }
     }
 
+    /// Whether the run would have to wait for an eager peer, or for a copy.
+    pub(super) fn needs_another_site(context: &Context, frontier: &Frontier, lane: Lane, ran: &Ran) -> bool {
+        !Needs::of(context, ran.writes.keys(), ran.ranges()).peers.is_empty()
+            || ran.schema_change.is_some()
+            || ran.reads.row_limit(context, frontier, frontier.next_position(lane)).is_some()
+    }
+
     /// Whether an older transaction is next to get memory.
     fn is_behind_another(&self, now: Moment, id: TransactionId) -> bool {
         let sender = self.transactions[&id].sender;
@@ -90,13 +97,6 @@ impl LongRuns {
             sat_through.push((awaited.clone(), time + until.since(since.max(counted_until)), until.max(counted_until)));
         }
     }
-}
-
-/// Whether the run would have to wait for an eager peer, or for a copy.
-pub(super) fn needs_another_site(context: &Context, frontier: &Frontier, lane: Lane, ran: &Ran) -> bool {
-    !Needs::of(context, ran.writes.keys(), ran.ranges()).peers.is_empty()
-        || ran.schema_change.is_some()
-        || ran.reads.row_limit(context, frontier, frontier.next_position(lane)).is_some()
 }
 
 impl Long {

@@ -1,0 +1,13 @@
+# An overloaded site gets other ports' bookings refused (open)
+
+**Found by** [overloading a site on one core](../overload-on-one-core.md).
+
+**How it shows.** While one port has far more blocks than it can do, its partners' bookings that read its rows exactly get `55T02`. So do some of its own writes, and a few get `40003` or `55T01`.
+
+**Cause.** The busy site stands at each turn for as long as it may, 600 ms, and leases add to that. Its marks then trail by over a second, and its partners' turns wait for them.
+The other two codes seem to come from turns of the leader's thread that are as long as an election timeout. That has not been traced.
+
+**What was tried.** Four other causes are fixed. Granting no lease to a clock that is 300 or 600 ms behind made no clear difference, but that was tried before [free rows](free_rows_hold_the_clock.md) were fixed.
+Left to try: shedding by the clock's lag, and refusing a new block at its first statement while the leader sheds.
+
+**Test.** `tests/defects/core/overloaded_site_gets_others_refused.py`, which is expected to fail.
