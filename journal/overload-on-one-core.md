@@ -19,6 +19,9 @@ These pairs ran side by side, on a machine with a load of about 100 on 32 cores.
 | `orm` | before | 4,390 | 151 | 0 | 1 | 1.1 | 8 |
 | | after | 14 | 487 | 154 | 0 | 1.7 | 6 |
 
+Four runs of the final build, two of each style, had 0 to 599 of `57014`, 131 to 257 of `55T02` at the other ports, 0 to 138 of `40003`, no `55T01` and no handover.
+Under 1,000 waited a second after the surge. The machine was quieter by then, and no run of the earlier build went beside them.
+
 By itself, the poll's allowance took `57014` from 622 to none in one pair with `locking`, and from 426 to none in one with `exact`. The other fixes were not measured by themselves.
 [The other ports are no better off](bugs/overloaded_site_gets_others_refused.md).
 

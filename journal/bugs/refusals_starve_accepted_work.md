@@ -8,7 +8,7 @@
 Refused clients come straight back, so turns grew long, and still had only that half millisecond for the queue.
 
 **Fix.** While work is left over, a poll's allowance grows with the time since the last poll, up to what a site with one lane always has (`Execution::begin_poll`).
-It is halved when a turn takes over 100 ms. A first version lacked that, and its followers lost sight of it: hundreds of writes got `55T01` or `40003`.
+It is halved when a turn takes over 100 ms. A first version lacked that, and its followers seem to have lost sight of it: hundreds of writes got `55T01` or `40003`.
 
 **Cost.** When turns take 4 ms or more, a log entry can wait behind up to eight times as much work.
 
