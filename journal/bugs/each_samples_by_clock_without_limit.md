@@ -11,3 +11,6 @@
 **Cost.** A function in the order is refused even if it is immutable.
 
 **Test.** `tests/defects/tools/each_samples_by_clock_without_limit.py`.
+
+**The first fix was wrong both ways,** as an independent attempt to break it found. It missed a clock from an outer query, and an aggregate's order (`each_samples_by_clock_from_outer_query.py`).
+And it refused `rank() OVER (ORDER BY sum(teu))` beside any `now()` (`each_refuses_ranking_beside_now.py`). Aggregates and groups are now followed to what they are made from.

@@ -189,7 +189,8 @@ def settle(entry):
         except Error as error:
             entry["error"] = str(error)
             # Only part of an unanswered request may have left a lost port. It is then neither confirmed nor run again.
-            if error.code == "55T07" and entry["outcome"] == "unknown" and run.may_be_lost(entry["owner"], entry["began"]):
+            was_at_lost_port = entry["first_site"] == "B" and run.may_be_lost("B", entry["began"])
+            if error.code == "55T07" and entry["outcome"] == "unknown" and was_at_lost_port:
                 return run.counts.update(["in doubt"])
             if error.code not in REFUSALS | {"55000"}:
                 break
@@ -207,6 +208,7 @@ def write(connection, site, kind):
         id=next(ids),
         kind=kind,
         owner=site,
+        first_site=connection.site,
         other=choice(PORTS.replace(site, "")),
         k=randrange(3 if kind == "replan" else KEYS),
         began=time.time(),

@@ -350,7 +350,7 @@ impl Replies {
         match failed.style {
             // A driver takes BindComplete to mean that the statement may have run, and then does not prepare it again.
             Style::Portal(_) | Style::Fetch(_) if errors::belongs_to_bind(error) => {
-                reply::take_back_bind(&mut self.output)
+                reply::take_back_bind(&mut self.output, self.gaps.last().map_or(0, |(offset, _)| *offset))
             }
             Style::Simple { start } => error.position = error.position.map(|position| position + start),
             Style::CopyIn | Style::CopyOut(_) | Style::Keep(_) => error.position = None,

@@ -54,8 +54,9 @@ pub fn bare(out: &mut Vec<u8>, tag: u8) {
 }
 
 /// Removes the BindComplete that `out` ends in, if it does, with any description of the portal after it.
-pub fn take_back_bind(out: &mut Vec<u8>) {
-    let (mut at, mut bind) = (0, None);
+/// All that comes before `start` stays.
+pub fn take_back_bind(out: &mut Vec<u8>, start: usize) {
+    let (mut at, mut bind) = (start, None);
     while let Some([tag, length @ ..]) = out.get(at..).and_then(<[u8]>::first_chunk::<5>) {
         match *tag {
             BIND_COMPLETE => bind = Some(at),

@@ -94,7 +94,7 @@ impl Compiler<'_> {
             return Ok(());
         }
         select.picks_among_ties = ties::picks_among_ties(select);
-        let is_by_clock = ties::picks_by_clock(select, &self.unit);
+        let is_by_clock = ties::picks_by_clock(select, &self.unit, self.planning.first_slot);
         if let Some(outline) = self.outlines.get(select.outline)
             && (select.picks_among_ties || outline.is_volatile || is_by_clock)
         {

@@ -24,25 +24,42 @@ pub fn picks_among_ties(query: &Select) -> bool {
         })
 }
 
-/// Whether it picks or numbers its rows in an order that may go by the clock or a setting.
-pub fn picks_by_clock(query: &Select, unit: &Unit) -> bool {
+/// Whether it picks, numbers or collects its rows in an order that may go by the clock or a setting.
+/// The slots below `first_slot` hold parameters.
+pub fn picks_by_clock(query: &Select, unit: &Unit, first_slot: Slot) -> bool {
     let Source::Unplanned(sources) = &query.source else { return false };
-    let may_hide_it = unit.reads_local_state() || !unit.callees.is_empty();
-    let is_computed = |slot: &Slot| {
-        let mut tables = sources.list.iter().filter(|it| matches!(it.part, Part::Source(Source::Table(_))));
-        *slot >= query.first_slot && !tables.any(|it| it.row.contains(slot))
-    };
-    let is_local = |part: &Expr| match part {
-        Expr::Builtin(it) => it.function.volatility == Volatility::Stable,
-        Expr::Slot(slot) => may_hide_it && is_computed(slot),
-        Expr::Subquery(_) => may_hide_it,
-        part => matches!(part, Expr::System(..) | Expr::Call { .. }),
-    };
     let order = query.sort.iter().map(|key| key.index).chain(query.distinct_on.iter().copied());
     let windows = query.expansion.iter().flat_map(|it| &it.windows);
     let of_windows =
         windows.flat_map(|it| it.passes.iter().flat_map(|pass| &pass.sort).map(|key| &it.inputs[key.index]));
-    order.filter(|_| picks(query)).map(|at| &query.outputs[at]).chain(of_windows).any(|key| key.has_part(&is_local))
+    let aggregates = query.grouping.iter().flat_map(|it| &it.aggregates);
+    let of_aggregates = aggregates.flat_map(|it| it.sort.iter().map(|key| &it.arguments[key.index]));
+    let hidden = if unit.reads_local_state() || !unit.callees.is_empty() { Some(first_slot) } else { None };
+    let mut keys = order.filter(|_| picks(query)).map(|at| &query.outputs[at]).chain(of_windows).chain(of_aggregates);
+    keys.any(|key| may_be_local(key, query, sources, hidden))
+}
+
+/// If another query may hide a use of the clock, `hidden` is the first slot in which it could put that.
+fn may_be_local(value: &Expr, query: &Select, sources: &Sources, hidden: Option<Slot>) -> bool {
+    let is_local = |value| may_be_local(value, query, sources, hidden);
+    value.has_part(&|part| match part {
+        Expr::Builtin(it) => it.function.volatility == Volatility::Stable,
+        Expr::Slot(slot) => {
+            let grouping = query.grouping.iter();
+            let mut tables = sources.list.iter().filter(|it| matches!(it.part, Part::Source(Source::Table(_))));
+            if let Some(call) = grouping.clone().flat_map(|it| &it.aggregates).find(|it| it.result == *slot) {
+                call.arguments.iter().chain(&call.filter).any(is_local)
+            } else if let Some((key, _)) =
+                grouping.flat_map(|it| &it.keys).find(|it| it.1 == *slot && it.0.as_slot() != Some(*slot))
+            {
+                is_local(key)
+            } else {
+                hidden.is_some_and(|first| *slot >= first) && !tables.any(|it| it.row.contains(slot))
+            }
+        }
+        Expr::Subquery(_) => hidden.is_some(),
+        part => matches!(part, Expr::System(..) | Expr::Call { .. }),
+    })
 }
 
 fn picks(query: &Select) -> bool {
