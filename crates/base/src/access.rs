@@ -142,6 +142,12 @@ pub trait Access {
         Ok(None)
     }
 
+    /// The uses of this site's request id `key` at sites that it does not answer for: one that is handing its rows over to it, and the
+    /// other writers of the groups whose rows the transaction has read so far.
+    fn uses_elsewhere(&mut self, _key: &[u8]) -> Result<Vec<(SiteId, Trace)>, Stop> {
+        Ok(Vec::new())
+    }
+
     /// The next few keys, `after` this one, of the request ids that have left a sign in the rows which this site writes. There are
     /// none unless the key's own site is retired or [away](Self::read_without). Otherwise there are none only at the end.
     fn traceable_requests(&mut self, _after: &[u8]) -> Result<Vec<Bytes>, Stop> {

@@ -145,6 +145,11 @@ impl Context {
         self.step().map_or(Stage::Settled, |step| step.stage)
     }
 
+    /// The plan in this node's cluster file, if its site has yet to go by that placement.
+    pub fn later_file(&self) -> Option<&Plan> {
+        Some(&*self.configured).filter(|it| it.placement.spec().number > self.placement().spec().number)
+    }
+
     pub fn conduct_in_file(&self) -> &Conduct {
         &self.conduct_in_file
     }

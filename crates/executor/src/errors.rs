@@ -28,6 +28,16 @@ pub fn request_in_doubt(position: tidemark_base::Position) -> SqlError {
         )
 }
 
+/// Its client must not take this for a failure and go on under a new id, so the code is that of an unknown outcome.
+pub fn request_ran_elsewhere(site: &str, position: tidemark_base::Position) -> SqlError {
+    let message = format!("this request has run at site {site}, and this site cannot answer for it");
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_detail(format!("It committed there at position {position}, and has not been run again."))
+        .with_hint(format!(
+            "Keep the id. Repeat the request at {site}, or at its heir once `tidemark retire` has ended."
+        ))
+}
+
 /// For a role that lacks the rights that are `needed`.
 pub fn denied(needed: Group) -> SqlError {
     needed.denied()

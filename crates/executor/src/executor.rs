@@ -72,6 +72,9 @@ impl SqlExecutor {
             return Ok(report);
         }
         let report = replay(run, program, access)?;
+        if let Some(refusal) = request_id.look_elsewhere(program.identity.as_deref(), program.commit, access)? {
+            return Ok(refusal);
+        }
         if program.commit && matches!(report.end, End::Done) {
             let record = request_id.record(program.identity.as_deref(), &report.answers, access);
             if let Some(identity) = program.identity.as_deref().filter(|_| rights.is_limited)

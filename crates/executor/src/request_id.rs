@@ -420,6 +420,25 @@ impl RequestId {
             .min_by_key(|it| (is_other(it), matches!(it.end, End::Failed(_)))))
     }
 
+    /// The refusal of an attempt that has just run, if another site has committed the same request. Only that site or its heir can
+    /// tell what has become of all its writes. Another request under the same id is no obstacle, since each site has ids of its own.
+    pub(crate) fn look_elsewhere(
+        &self,
+        identity: Option<&Identity>,
+        commits: bool,
+        access: &mut dyn Access,
+    ) -> Result<Option<Report>, Stop> {
+        for key in self.keys(identity, access.placement().owner_of(access.site())) {
+            for (home, used) in access.uses_elsewhere(&key)? {
+                if used.record.is_empty() || !matches!(self.compare(&used, commits).end, End::RequestIdTaken(_)) {
+                    let error = errors::request_ran_elsewhere(access.placement().site_name(home), used.position);
+                    return Ok(Some(Report::failed(error)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     fn compare(&self, row: &Trace, commits: bool) -> Report {
         let Ok((first, answers)) = encoding::decode_first::<Header>(&row.record) else {
             return Report::failed(errors::internal("the record of this request id cannot be read"));

@@ -236,6 +236,9 @@ pub struct Progress {
     /// Of `accepted` and `tenure`.
     #[n(9)]
     pub stamp: Option<Stamp>,
+    /// All that the writer committed up to this tick is committed in the holder's log. It is told from format 11 on.
+    #[n(10)]
+    pub stored_through: Option<Tick>,
 }
 
 /// One try at a request, as the log and the leader know it.

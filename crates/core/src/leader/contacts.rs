@@ -27,7 +27,7 @@ use crate::link_survey::is_far_slower;
 use crate::site::SiteState;
 
 /// One for TCP, one for TLS and two for the nodes' own handshake.
-const CONNECTING_ROUND_TRIPS: u32 = 4;
+pub(super) const CONNECTING_ROUND_TRIPS: u32 = 4;
 
 pub(super) struct Contacts {
     context: Arc<Context>,
@@ -63,6 +63,7 @@ struct Contact {
     /// The same for the network's time.
     time_offset: ClockOffset,
     visible_through: Tick,
+    stored_through: Tick,
     straggler: Option<Tick>,
     schema_in_force: ChangeNumber,
     lanes_made: Position,
@@ -417,6 +418,11 @@ impl Contacts {
     /// Whether every transaction that starts at `site` from now on sees what this site committed in `tick`.
     pub fn can_see(&self, site: SiteId, tick: Tick) -> bool {
         self.sites.get(&site).is_some_and(|contact| contact.visible_through >= tick)
+    }
+
+    /// Whether `site` has on disk what this site committed in `tick`. Its reads may still trail that, for another copy's sake.
+    pub fn has_stored(&self, site: SiteId, tick: Tick) -> bool {
+        self.sites.get(&site).is_some_and(|contact| contact.stored_through >= tick)
     }
 
     /// The last tick of which [`Self::can_see`] holds.

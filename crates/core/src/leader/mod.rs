@@ -174,8 +174,8 @@ impl Leader {
     }
 
     /// No member is admitted, and so none that has restarted serves, until the holders have been asked.
-    pub fn canvass_holders(&mut self) {
-        self.canvass = Canvass::new(&self.context, &self.pending.frontier);
+    pub fn canvass_holders(&mut self, now: Moment) {
+        self.canvass = Canvass::new(&self.context, now, &self.pending.frontier);
     }
 
     /// Proposes to admit a member's run, or returns the entry that already has, if that comes `after` the given one.
@@ -288,6 +288,17 @@ impl Leader {
             self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
         }
         Ok(())
+    }
+
+    /// Takes in a ping from a `site` that only this node's cluster file has. No site gets past the announcement of its joining until
+    /// all have logged that, so if it has, this site's log has gone back.
+    pub fn handle_ping_of_added_site(&mut self, site: SiteId, ping: &Ping) {
+        let own = self.context.step().map(|it| it.change);
+        let has_joined = ping.placement.step.is_some_and(|it| Some(it.change) > own && it.stage > Stage::Announce);
+        if has_joined && ping.acquaintance.stream_id.is_some_and(|it| Some(it) == self.pending.frontier.stream_id) {
+            self.sender.note_doubt(site);
+        }
+        self.canvass.hear(site);
     }
 
     /// A site that may have lost its data may have lost its votes too, so it casts none. A new site learns from the log that it joins.
@@ -443,7 +454,7 @@ impl Leader {
         self.sender.note_marks(host.replica.state.frontier.own.marks, &self.clocks, is_beat);
         if is_beat {
             self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;
-            self.canvass.poll(host.now, &self.context, &mut self.contacts);
+            self.canvass.poll(host.now, &self.context, &mut self.contacts, host.outputs);
             self.contacts.need_those_with_business(host.now, &host.replica.state);
         }
         if is_beat || self.driver.has_news {

@@ -42,7 +42,7 @@ impl Node {
         let mut leader = Leader::new(context, now, self.time.at(now), &self.replica.state, self.stream_id);
         leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
         if self.consensus.wants_admission() {
-            leader.canvass_holders();
+            leader.canvass_holders(now);
         }
         self.leader = Some(leader);
         self.detours.begin_to_lead();

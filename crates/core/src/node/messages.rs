@@ -18,6 +18,12 @@ impl Node {
             Body::Survey(_) | Body::Compare(_) => false,
             _ => from.site == self.id.site,
         };
+        if let (Body::Ping(ping), Some(leader)) = (&body, &mut self.leader)
+            && !self.context.placement().has_site(from.site)
+            && self.context.later_file().is_some_and(|it| it.placement.has_site(from.site))
+        {
+            leader.handle_ping_of_added_site(from.site, ping);
+        }
         if !self.context.has_node(from) || from == self.id || is_misdirected {
             return Ok(());
         }

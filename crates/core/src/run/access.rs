@@ -146,8 +146,14 @@ impl Access for Run<'_> {
 
     fn trace_request(&mut self, key: &[u8]) -> Result<Option<Trace>, Stop> {
         let trace = self.trace(key)?;
-        self.repeats = self.repeats.max(trace.as_ref().filter(|it| it.fate == Fate::Kept).map(|it| it.position));
+        if let Some(Trace { position, record, fate: Fate::Kept }) = &trace {
+            self.note_first_try(key, *position, record)?;
+        }
         Ok(trace)
+    }
+
+    fn uses_elsewhere(&mut self, key: &[u8]) -> Result<Vec<(SiteId, Trace)>, Stop> {
+        self.find_uses_elsewhere(key)
     }
 
     fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {

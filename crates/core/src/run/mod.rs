@@ -21,6 +21,7 @@ mod overlay;
 mod ran;
 mod reading;
 mod receipts;
+mod repeats;
 mod rows;
 mod shelf;
 mod summary_changes;
@@ -39,6 +40,7 @@ pub(crate) use self::numbering::{HEADROOM, Numbering, deletions_key, is_deletion
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
 pub(crate) use self::receipts::receipt_for_restored;
+pub(crate) use self::repeats::FirstTry;
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::read::{Pin, ReadRequest, View};
@@ -142,7 +144,7 @@ pub(crate) struct Run<'a> {
     may_use_unaccepted: bool,
     /// See [`Access::read_without`].
     away: Vec<SiteId>,
-    repeats: Option<Position>,
+    repeats: Option<FirstTry>,
     receipts: Vec<tidemark_wire::stream::Write>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,

@@ -8,7 +8,7 @@ use tidemark_base::{Fragment, Position, Span, Stop, Verdict};
 use tidemark_wire::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
 use tidemark_wire::schema::ChangeNumber;
 
-use super::{Memo, Numbering, Reads, SummaryChanges, WriteSet};
+use super::{FirstTry, Memo, Numbering, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
 use crate::context::Context;
 use crate::site::{Frontier, Limit};
@@ -32,8 +32,8 @@ pub(crate) struct Ran {
     /// If the least spans would be too long to send, each is all of its fragment.
     pub ranges: Vec<Span>,
     pub schema_change: Option<ChangesSchema>,
-    /// If it has found its request id used: where the transaction that used it committed.
-    pub repeats: Option<Position>,
+    /// Set if it has found its request id used.
+    pub repeats: Option<FirstTry>,
     /// They are [written with it](super::receipts), by rising key.
     pub receipts: Vec<tidemark_wire::stream::Write>,
     pub summary_changes: SummaryChanges,

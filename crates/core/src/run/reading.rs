@@ -130,8 +130,8 @@ impl<'a> Run<'a> {
         self.check_still_held(fragment)?;
         let row = version.and_then(|version| self.note_version(key, version));
         // The layout's other table has only counters.
-        if is_request_id && fragment == Fragment::requests(fragment.owner) {
-            self.repeats = self.repeats.max(row.as_ref().map(|row| row.position));
+        if let Some(row) = row.as_ref().filter(|_| is_request_id && fragment == Fragment::requests(fragment.owner)) {
+            self.note_first_try(key, row.position, &row.value)?;
         }
         self.spend(units_to_read(row.as_ref().map_or(0, |row| row.value.len())))?;
         if summary.is_none() {

@@ -11,7 +11,7 @@
 //! A backup has no use for a receipt's parts, which speak of this cluster's copies. It keeps the id alone, with an empty record. That
 //! gives way to the id's own row, and otherwise leaves the request in doubt.
 //!
-//! Receipts are under neither rule, since nobody reads them while their writer can commit.
+//! Receipts are under neither rule, since while their writer can commit they are read only to [refuse a repeat](super::repeats).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,12 +33,12 @@ const RECORD_BYTES_MAX: usize = 64 << 10;
 const PAGE_ROWS: usize = 2048;
 
 #[derive(Encode, Decode)]
-struct Receipt {
+pub(super) struct Receipt {
     #[n(0)]
-    parts: BTreeSet<(LayoutId, OwnerId)>,
+    pub parts: BTreeSet<(LayoutId, OwnerId)>,
     /// All of the id's record, its header, or nothing.
     #[cbor(n(1), with = "adapter")]
-    record: Bytes,
+    pub record: Bytes,
 }
 
 /// Its key and value. It says only that the id was used, so an heir that lacks the id's own row is in doubt.
@@ -200,7 +200,11 @@ impl Run<'_> {
         }
     }
 
-    fn receipt_in(&mut self, receipts: Fragment, id_key: &[u8]) -> Result<Option<(Position, Receipt)>, Stop> {
+    pub(super) fn receipt_in(
+        &mut self,
+        receipts: Fragment,
+        id_key: &[u8],
+    ) -> Result<Option<(Position, Receipt)>, Stop> {
         self.spend(GET_UNITS)?;
         let at = if self.discipline == Discipline::Snapshot { self.at } else { Position::MAX };
         let version = self.rows.get(&receipts.receipt_key(id_key), at).map_err(|error| self.fail(error))?;

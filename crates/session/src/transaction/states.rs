@@ -274,7 +274,9 @@ impl CheckingRequestId {
                 Ok(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
                     return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
                 }
-                Ok(Report { end: End::Failed(error), .. }) if error.code == sqlstate::REQUEST_IN_DOUBT => {
+                Ok(Report { end: End::Failed(error), .. })
+                    if [sqlstate::REQUEST_IN_DOUBT, sqlstate::STATEMENT_COMPLETION_UNKNOWN].contains(&error.code) =>
+                {
                     return State::failed(error);
                 }
                 // A repeat is to take a lock that the first attempt took.

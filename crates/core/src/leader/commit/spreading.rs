@@ -8,7 +8,7 @@
 //! out of reach is not waited for, one that is merely slow gets as long as any other wait may take, and the answer names each that
 //! was given up on. A change of the schema also outlasts that site's assurance, and a group's writer is one of its holders.
 //!
-//! A transaction that asks for it waits for the standby in that second way.
+//! A transaction that asks for it waits for the standby in that second way, but little longer than until that has stored it.
 //!
 //! A repeat under a request id may be the only answer that its client gets, so it waits in the same ways.
 //!
@@ -31,7 +31,7 @@ use crate::View;
 use crate::context::Context;
 use crate::leader::contacts::watches::RowChange;
 use crate::leader::pending::Pending;
-use crate::run::Ran;
+use crate::run::{FirstTry, Ran};
 
 /// A transaction that writes more rows than this is taken to change every summary.
 const COMPARED_ROWS_MAX: usize = 256;
@@ -72,7 +72,9 @@ struct Commit {
     /// Those that hold its rows under `await_holders`, which every node must show. The schema concerns only the sites' leaders.
     /// It has this site only for a group's rows, which a node may have and yet be unable to read.
     of_rows: Sites,
-    /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for.
+    /// Those of the `holders` that need only have it on disk.
+    survivors: Sites,
+    /// Those `of_rows` that can see it, but for a node or a copy that is too far behind to be waited for.
     straggling: Sites,
     /// The standby was asked for, and there is none. The answer then names this site.
     lacks_standby: bool,
@@ -189,14 +191,17 @@ impl Spreading {
         &mut self,
         env: &mut Environment,
         mut committer: Committer,
-        first: Position,
+        &FirstTry { position: first, ref parts, is_own }: &FirstTry,
     ) -> Option<Vec<SiteId>> {
-        // What an heir has inherited has outlived its site already.
-        committer.awaits_standby &= self.has_standby() && self.context.placement().spec().deferred.is_empty()
-            || self.context.placement().is_committer(self.context.site, first);
-        let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
-        // Nothing says what the first try wrote, so it may have been any table.
         let context = self.context.clone();
+        let placement = context.placement();
+        committer.awaits_standby &= is_own || self.has_standby() && placement.spec().deferred.is_empty();
+        let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
+        let may_have_written = |&it: &Fragment| {
+            let is_it = |&part| placement.key_of(Fragment::receipts(part)) == placement.key_of(it);
+            parts.as_ref().is_none_or(|parts| parts.iter().any(is_it))
+        };
+        let ids = Fragment::requests(placement.owner_of(context.site));
         let watched = |env: &mut Environment, it: Fragment| {
             env.contacts.is_watching(env.now, it.table.layout).then_some(first.tick)
         };
@@ -204,7 +209,7 @@ impl Spreading {
             env,
             committer,
             Commit { tick: first.tick, change, ..Commit::default() },
-            writable(&context),
+            writable(&context).filter(may_have_written).chain([ids]),
             watched,
         )
     }
@@ -259,7 +264,8 @@ impl Spreading {
             self.unshown = (tick, unshown);
         }
         self.commits.retain_mut(|commit| {
-            let Commit { tick, users, users_until, holders, of_rows, straggling, change, began, .. } = commit;
+            let Commit { tick, users, users_until, holders, of_rows, survivors, straggling, change, began, .. } =
+                commit;
             let may_miss = now < *users_until;
             users.retain(|&mut user| {
                 may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
@@ -272,6 +278,11 @@ impl Spreading {
                     return !has_it;
                 }
                 contacts.need(now, holder);
+                if survivors.contains(&holder) {
+                    // Its reads get a moment to follow, so that a healthy standby shows what has been answered.
+                    return !contacts.can_see(holder, *tick)
+                        && !contacts.has_stored(holder, *tick + 4 * timeouts.heartbeat);
+                }
                 let holds_rows = of_rows.contains(&holder);
                 let has_it = change.is_none_or(|number| contacts.has_in_force(holder, number))
                     && (change.is_some() && !holds_rows || contacts.can_see(holder, *tick));
@@ -318,7 +329,7 @@ impl Spreading {
                 match survivor_for(context, fragment) {
                     #[cfg(debug_assertions)]
                     Some(_) if crate::Mistake::AnswerBeforeStandby.is_planted() => {}
-                    Some(standby) => commit.holders.push(standby),
+                    Some(standby) => commit.survivors.push(standby),
                     None => commit.lacks_standby = true,
                 }
             }
@@ -332,6 +343,8 @@ impl Spreading {
             };
             commit.users.extend(context.users_of_rows(fragment).filter(may_miss));
         }
+        commit.survivors.retain(|it| !commit.holders.contains(it));
+        commit.holders.extend_from_slice(&commit.survivors);
         #[cfg(debug_assertions)]
         if crate::Mistake::AnswerBeforeHolders.is_planted() {
             commit.users.clear();

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, SiteId, Tick};
+use tidemark_base::{Format, Moment, NodeId, SiteId, Tick};
 use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
 use tidemark_wire::stream::Item;
@@ -133,6 +133,7 @@ impl Contacts {
             contact.time_offset.note(now, round_trip, time.at(now), ping.time);
         }
         (contact.visible_through, contact.straggler) = (reply.progress.visible_through, reply.progress.straggler);
+        contact.stored_through = reply.progress.stored_through.unwrap_or(contact.visible_through);
         Some(&reply.progress)
     }
 
@@ -266,6 +267,7 @@ impl Contact {
             tenure: pending.inbox(site).tenure,
             stamp: pending.inbox(site).stamp,
             straggler: sight.straggler,
+            stored_through: (stored.changes.course.format >= Format::ELEVEN).then_some(inbox.promises.marks.late),
         };
         let doubt = heard.at.since(host.majority_at);
         Some(Reply { term: heard.term, echo: (heard.sent, host.now.since(heard.at)), doubt, progress })

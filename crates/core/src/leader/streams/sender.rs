@@ -111,7 +111,7 @@ impl Sender {
             && progress.tenure.zip(outbox.tenure_of(progress.accepted)).is_some_and(|(theirs, ours)| theirs != ours);
         if progress.confirmed.min(progress.accepted) > outbox.last || is_forked {
             if !outbox.is_made_up(&self.context, holder, progress) {
-                self.doubt.get_or_insert((holder, None));
+                self.note_doubt(holder);
             } else if self.liars.insert(holder) {
                 let site = self.context.name(holder);
                 tracing::error!(
@@ -151,6 +151,11 @@ impl Sender {
         }
     }
 
+    /// `site` has shown that this one once had more in its log.
+    pub fn note_doubt(&mut self, site: SiteId) {
+        self.doubt.get_or_insert((site, None));
+    }
+
     /// Whether a holder has told of records that this site lacks.
     pub fn is_in_doubt(&self) -> bool {
         self.doubt.is_some()
@@ -163,7 +168,8 @@ impl Sender {
         if applied < *since.get_or_insert(next) {
             return Ok(());
         }
-        let holder = self.context.name(*holder);
+        let file = self.context.later_file().filter(|_| !self.context.placement().has_site(*holder));
+        let holder = file.unwrap_or(&self.context.plan).placement.site_name(*holder);
         Err(DiskError::Failed(format!(
             "{holder} has later data from this site than its nodes have; restore their disks. {}",
             advice_on_lost_disks(self.context.name(self.context.site))

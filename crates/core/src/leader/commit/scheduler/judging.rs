@@ -159,7 +159,7 @@ impl Scheduler {
         let deadline = if it.has_timeout { it.deadline } else { it.deadline.min(it.arrived + timeouts.wait_max) };
         let haste = timeouts.holders_haste(env.now, deadline);
         let committer = Committer { position, haste, awaits_standby: it.awaits_standby };
-        let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, committer, first)) {
+        let absent = match ran.repeats.as_ref().and_then(|first| self.spreading.note_repeat(env, committer, first)) {
             None if ran.schema_change.is_none() => self.spreading.note_commit(env, committer, &ran),
             absent => absent,
         };

@@ -13,13 +13,13 @@ use tidemark_wire::schema::{Attested, ChangeNumber, Content};
 
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
-use crate::site::SchemaState;
+use crate::site::{SchemaState, starts_joining};
 
 /// In heartbeats.
 const ASKING_INTERVAL: u32 = 10;
 
 pub(super) struct CatchUp {
-    pub context: Arc<Context>,
+    context: Arc<Context>,
     peers: BTreeMap<SiteId, Peer>,
     /// The sites that have told of their progress since the last poll.
     heard: Vec<SiteId>,
@@ -42,6 +42,14 @@ impl CatchUp {
     pub fn new(context: Arc<Context>, now: Moment, adopted: ChangeNumber) -> Self {
         let (peers, heard, decided_here) = Default::default();
         Self { context, peers, heard, announced: adopted, decided_here, ask_at: now, askings: 0 }
+    }
+
+    /// A site whose joining was given up may be added again on empty disks, or another may get its id.
+    pub fn replan(&mut self, context: Arc<Context>) {
+        let placement = context.placement();
+        self.peers.retain(|&site, _| placement.has_site(site) && !starts_joining(placement, context.stage(), site));
+        self.heard.retain(|site| self.peers.contains_key(site));
+        self.context = context;
     }
 
     pub fn note(&mut self, site: SiteId, adopted: ChangeNumber) {

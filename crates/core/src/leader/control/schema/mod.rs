@@ -88,7 +88,8 @@ impl SchemaAgreement {
 
     pub fn replan(&mut self, context: Arc<Context>) {
         self.trust = Trust::new(context.clone());
-        (self.proposer.context, self.catch_up.context, self.context) = (context.clone(), context.clone(), context);
+        self.catch_up.replan(context.clone());
+        (self.proposer.context, self.context) = (context.clone(), context);
     }
 
     /// `site` has said that it has adopted this change and no later one.
