@@ -18,3 +18,4 @@ The very same request under the same id can no longer run at two members.
 An id still holds only at its site. A repeat runs at another member if the first try has not arrived there, and the two conflict in no row. To rule that out, every such write would have to ask every member.
 
 **Test.** `tests/defects/takeover/early_repeat_at_heir_doubles_group_write.py`.
+It also shows that a block which is sent statement by statement is refused only at its COMMIT, and sees the first try's writes until then.

@@ -16,7 +16,7 @@ from _continuous import becomes
 from _deployed import Deployed, addresses
 from defaults import BIN, not_staged, verdict
 
-ADDRESSES = dict(zip("ABCE", addresses(4)))
+ADDRESSES = dict(zip("ABCE", addresses(4), strict=True))
 
 
 def toml(sites):

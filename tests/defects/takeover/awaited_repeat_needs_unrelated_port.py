@@ -26,5 +26,7 @@ with cluster(CLUSTER + GROUP, "--memory", "128") as (folder, sites):
     time.sleep(4)
     if isinstance(first := patiently(sites["P"], sale("old"), 60), str):
         not_staged(f"the sale got {first}")
-    new, repeats = zip(*[[attempt(connect(sites["P"]), sale(id)) for id in (n, "old")] for n in range(3) if not time.sleep(2)])
+    new, repeats = zip(
+        *[[attempt(connect(sites["P"]), sale(id)) for id in (n, "old")] for n in range(3) if not time.sleep(2)], strict=True
+    )
 verdict(first not in repeats, f"with K down, new sales got {new}, and repeats of one that was answered got {repeats}")

@@ -11,7 +11,9 @@ from defaults import attempt, cluster, connect, not_staged, tidemark, verdict
 CLUSTER = """[sites]\nP = 1\nS = 1\nK = 1\n[links]\nP = { S = 20, K = 20 }\nS = { K = 20 }
 [groups]\nG = ["P", "S", "K"]\n[standby]\nP = "S"\n[settings]\norder = ["S", "P", "K"]
 """
-LEASE = "SET tidemark.request_id = '{}'; UPDATE pools SET free = free - 1 WHERE grp = 'G' AND kind = {} AND free > 0 RETURNING free"
+LEASE = (
+    "SET tidemark.request_id = '{}'; UPDATE pools SET free = free - 1 WHERE grp = 'G' AND kind = {} AND free > 0 RETURNING free"
+)
 FREE = "SET tidemark.max_lag = 0; SELECT free FROM pools WHERE grp = 'G' ORDER BY kind"
 # The second takes the last box, so its repeat would write nothing.
 REQUESTS = [LEASE.format("some", 1), LEASE.format("last", 2)]
