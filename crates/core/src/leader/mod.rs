@@ -173,7 +173,7 @@ impl Leader {
         self.clocks.excuse_silence(now, away);
     }
 
-    /// No member is admitted, and so none that has restarted serves, until the holders have been asked.
+    /// No member is admitted, and so none that has restarted serves, until the other sites have been asked.
     pub fn canvass_holders(&mut self, now: Moment) {
         self.canvass = Canvass::new(&self.context, now, &self.pending.frontier);
     }

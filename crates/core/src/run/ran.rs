@@ -3,12 +3,14 @@
 //! That is done on the run's own thread, with everything else that takes time in proportion to the number of rows. The
 //! leader's thread then handles only pieces.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use tidemark_base::{Fragment, Position, Span, Stop, Verdict};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Position, Span, Stop, Verdict};
 use tidemark_wire::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
 use tidemark_wire::schema::ChangeNumber;
 
-use super::{FirstTry, Memo, Numbering, Reads, SummaryChanges, WriteSet};
+use super::{Memo, Numbering, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
 use crate::context::Context;
 use crate::site::{Frontier, Limit};
@@ -48,6 +50,15 @@ pub(crate) struct Ran {
     /// Whether it ran at a position, and read the catalog behind a fence there.
     pub has_met_catalog_fence: bool,
     pub spent: u64,
+}
+
+/// The transaction that has used a request id. An heir may find several, and this then stands for them all.
+pub(crate) struct FirstTry {
+    pub position: Position,
+    /// The layouts and owners that it wrote, if its record says.
+    pub parts: Option<BTreeSet<(LayoutId, OwnerId)>>,
+    /// Whether it ran here. One that was inherited or restored has outlived its site already.
+    pub is_own: bool,
 }
 
 /// A run that can commit only if a majority of the sites agree.

@@ -2,18 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Access, Fate, Fragment, LayoutId, Mode, OwnerId, Position, Provenance, SiteId, Stop, Trace};
+use tidemark_base::{Access, Fate, Fragment, LayoutId, Mode, Position, Provenance, SiteId, Stop, Trace};
 
-use super::{GET_UNITS, Run};
-
-/// The transaction that has used a request id. An heir may find several, and this then stands for them all.
-pub(crate) struct FirstTry {
-    pub position: Position,
-    /// The layouts and owners that it wrote, if its record says.
-    pub parts: Option<BTreeSet<(LayoutId, OwnerId)>>,
-    /// Whether it ran here. One that was inherited or restored has outlived its site already.
-    pub is_own: bool,
-}
+use super::{FirstTry, GET_UNITS, Run};
 
 impl Run<'_> {
     /// The id with this key has a `record`, which was written at `position`.
