@@ -21,6 +21,7 @@ mod overlay;
 mod ran;
 mod reading;
 mod receipts;
+mod repeats;
 mod rows;
 mod shelf;
 mod summary_changes;
@@ -37,7 +38,7 @@ pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::numbering::{HEADROOM, Numbering, deletions_key, is_deletions_key};
 pub(crate) use self::overlay::Overlay;
-pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
+pub(crate) use self::ran::{ChangesSchema, FirstTry, Packed, Ran};
 pub(crate) use self::receipts::receipt_for_restored;
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
@@ -142,7 +143,7 @@ pub(crate) struct Run<'a> {
     may_use_unaccepted: bool,
     /// See [`Access::read_without`].
     away: Vec<SiteId>,
-    repeats: Option<Position>,
+    repeats: Option<FirstTry>,
     receipts: Vec<tidemark_wire::stream::Write>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
