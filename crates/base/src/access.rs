@@ -114,6 +114,11 @@ pub trait Access {
     /// Inserts or replaces a row, and returns the `_version` that it will have. Every write also reads its key.
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop>;
 
+    /// As [`Self::put`], for a row that brings its `version` from another key. It keeps that for the rest of the transaction.
+    fn put_moved(&mut self, key: Bytes, value: Bytes, _version: u64) -> Result<u64, Stop> {
+        self.put(key, value)
+    }
+
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
 
     /// Follows a write of a `key` that stands for several spellings, with how its row spelt it before and after that write.
@@ -180,6 +185,11 @@ pub trait Access {
     /// Whether `key` is among those.
     fn has_written(&self, key: &[u8]) -> bool {
         self.keys_written(Fragment::of(key)).iter().any(|written| written == key)
+    }
+
+    /// The first key in `span` that had a row before this transaction, which has deleted it. This is no read.
+    fn first_deleted(&self, _span: &Span) -> Option<Bytes> {
+        None
     }
 
     /// Sets whether the writes to the catalog that follow are fenced, as they are at first. A transaction with any such write

@@ -233,6 +233,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.writable_at(&key)?.put(key, value))
     }
 
+    fn put_moved(&mut self, key: Bytes, value: Bytes, version: u64) -> Result<u64, Stop> {
+        in_storage(|| self.writable_at(&key)?.put_moved(key, value, version))
+    }
+
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
         in_storage(|| self.writable_at(&key)?.delete(key))
     }
@@ -259,6 +263,10 @@ impl Access for Guard<'_> {
 
     fn has_written(&self, key: &[u8]) -> bool {
         in_storage(|| self.inner.has_written(key))
+    }
+
+    fn first_deleted(&self, span: &Span) -> Option<Bytes> {
+        in_storage(|| self.inner.first_deleted(span))
     }
 
     fn fence_catalog_writes(&mut self, are_fenced: bool) {

@@ -124,6 +124,10 @@ impl Host for Connection {
         self.socket.begins_with(messages)
     }
 
+    fn has_input(&mut self) -> bool {
+        self.socket.look_for_input()
+    }
+
     fn skip(&mut self, messages: &[(u8, &[u8])]) {
         self.socket.skip(messages);
     }

@@ -160,6 +160,14 @@ pub fn request_id_used(position: Position) -> SqlError {
     )
 }
 
+pub fn behind_refused_id() -> SqlError {
+    SqlError::new(
+        sqlstate::NO_ACTIVE_SQL_TRANSACTION,
+        "this query was sent behind a tidemark.request_id that was refused",
+    )
+    .with_hint("Your driver may send each statement by itself. Put the id in the statement, or use a block.")
+}
+
 pub fn stray_request_id() -> SqlError {
     SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, "tidemark.request_id was set apart from its transaction")
         .with_detail("A pooler could give it to another client's transaction.")

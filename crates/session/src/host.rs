@@ -46,6 +46,9 @@ pub trait Host {
     /// Whether the next messages have all arrived, and have exactly these tags and bodies.
     fn are_next(&self, messages: &[(u8, &[u8])]) -> bool;
 
+    /// Whether any part of a further message has arrived. It does not wait.
+    fn has_input(&mut self) -> bool;
+
     /// Passes over `messages`, which [are next](Self::are_next).
     fn skip(&mut self, messages: &[(u8, &[u8])]);
 

@@ -8,10 +8,10 @@ use std::time::Duration;
 use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    AT, AWAIT_STANDBY, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION,
-    LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE, TEXT_KEYS_NAME_OWNERS,
-    TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known,
-    logged_duration, parse_duration, show_duration,
+    ASSIGNED_SCOPE, AT, AWAIT_STANDBY, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known,
+    LOG_MIN_DURATION, LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE,
+    TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free,
+    inherited, known, logged_duration, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -92,6 +92,7 @@ impl Settings {
         }
         settings.inherited_scope =
             settings.show(SCOPE).as_deref().and_then(tidemark_base::Scope::named).unwrap_or_default();
+        settings.note_change(SCOPE);
         Ok(settings)
     }
 
@@ -233,6 +234,13 @@ impl Settings {
         let others = self.changed.iter().flat_map(|changed| changed.iter()).filter(|(other, _)| other != name).cloned();
         let changed: Vec<_> = others.chain(value.map(|value| (name.to_owned(), value))).collect();
         self.changed = (!changed.is_empty()).then(|| Arc::new(changed));
+        if name == SCOPE {
+            match self.inherited_scope.as_str() {
+                assigned if self.show(SCOPE).as_deref() == Some(assigned) => self.others.remove(ASSIGNED_SCOPE),
+                assigned => self.others.insert(ASSIGNED_SCOPE.into(), assigned.to_owned()),
+            };
+            self.note_change(ASSIGNED_SCOPE);
+        }
     }
 
     /// Gives a setting the value that it has in `initial`.

@@ -308,6 +308,7 @@ impl Engine {
             routines,
             dependencies,
             requirements: unit.requirements,
+            guarded: unit.guarded,
             chances: unit.chances,
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,

@@ -5,7 +5,7 @@ use tidemark_value::ChangedSettings;
 
 use crate::catalog::Table;
 use crate::error::{Checked, SqlError, fail, sqlstate};
-use crate::setting::{SCOPE, changed};
+use crate::setting::{ASSIGNED_SCOPE, SCOPE, changed};
 
 /// An error names this many owners, and counts the rest.
 const NAMES_MAX: usize = 4;
@@ -13,6 +13,20 @@ const NAMES_MAX: usize = 4;
 #[inline]
 pub fn of_session(settings: Option<&ChangedSettings>) -> Scope {
     changed(settings, SCOPE).and_then(Scope::named).unwrap_or_default()
+}
+
+/// See [`ASSIGNED_SCOPE`].
+pub fn assigned(settings: Option<&ChangedSettings>) -> Option<Scope> {
+    changed(settings, ASSIGNED_SCOPE).and_then(Scope::named)
+}
+
+/// For a view or a definer function from which the session's `scope` would keep rows of `table`.
+pub fn lifts_guard(scope: Scope, table: &Table) -> SqlError {
+    let scope = scope.as_str();
+    let message = format!("permission denied to narrow a view or a definer function to the scope '{scope}'");
+    fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_table(&table.name).with_hint(format!(
+        "Name the owners, or keep your role's scope. An administrator can ALTER ROLE ... SET {SCOPE} = '{scope}'."
+    ))
 }
 
 /// Whether a statement that names no owner means these rows.

@@ -134,6 +134,9 @@ pub const KNOWN_DUMP_EDITION: &str = "tidemark.known_dump_edition";
 /// Among a session's changed settings: a zone other than UTC that its driver has sent at login. SET cannot name it.
 pub const LOGIN_TIME_ZONE: &str = "TimeZone at login";
 
+/// Likewise: the scope of its role or its cluster, if it has chosen another.
+pub const ASSIGNED_SCOPE: &str = "Scope as assigned";
+
 const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);

@@ -1,4 +1,5 @@
 //! Equal values share a stored key, as `48 hours` and `2 days` do. So only a row says how it spells its key, and the feed is told.
+//! A [later key](Table::later_key) is not in the stored key at all, so its spelling is the whole of it, after the serial of its index.
 
 use bytes::Bytes;
 use tidemark_base::{Access, Format};
@@ -7,14 +8,14 @@ use tidemark_value::{Modifier, Type, Value, key, row};
 use crate::catalog::Table;
 use crate::error::{Checked, Result};
 
-/// Whether the feed needs spellings, because a column of the key has no length or scale that settles them.
+/// Whether the feed needs spellings, because the key is a later one, or a column of it has no length or scale that settles them.
 #[inline]
 pub fn is_kept(table: &Table, access: &dyn Access) -> bool {
     is_kept_in(table, || access.format())
 }
 
 #[inline]
-pub fn is_kept_in(table: &Table, format: impl FnOnce() -> Format) -> bool {
+pub fn is_kept_in(table: &Table, format: impl Fn() -> Format) -> bool {
     let is_settled = |at: usize| {
         let column = &table.columns[at];
         matches!(
@@ -22,18 +23,25 @@ pub fn is_kept_in(table: &Table, format: impl FnOnce() -> Format) -> bool {
             (Type::Bpchar, Modifier::Length(_)) | (_, Modifier::Numeric { .. })
         )
     };
-    !columns(table).all(is_settled) && format() >= Format::ELEVEN
+    table.later_key(&format).is_some() || !columns(table).all(is_settled) && format() >= Format::ELEVEN
 }
 
 /// Puts or deletes a row of `table`. It returns what [`Access::put`] does, or zero.
 #[inline]
-pub fn write_row(table: &Table, key: Bytes, value: Option<Bytes>, access: &mut dyn Access) -> Result<u64> {
+pub fn write_row(
+    table: &Table,
+    key: Bytes,
+    value: Option<Bytes>,
+    brought: Option<u64>,
+    access: &mut dyn Access,
+) -> Result<u64> {
     let mut spellings = None;
     if is_kept(table, access) {
         let old = access.get(&key)?.map(|row| row.value);
         spellings = Some((key.clone(), of(table, old.as_ref())?, of(table, value.as_ref())?));
     }
     let version = match value {
+        Some(value) if let Some(version) = brought => access.put_moved(key, value, version)?,
         Some(value) => access.put(key, value)?,
         None => access.delete(key).map(|()| 0)?,
     };
@@ -43,21 +51,31 @@ pub fn write_row(table: &Table, key: Bytes, value: Option<Bytes>, access: &mut d
     Ok(version)
 }
 
-/// Fills in the columns of `row` that a `spelling` has.
-pub fn decode(table: &Table, spelling: &[u8], row: &mut [Value]) -> Checked<()> {
+/// Fills in the columns of `row` that a `spelling` has. False if it is that of another key than the table has now.
+pub fn decode(table: &Table, spelling: &[u8], row: &mut [Value]) -> Checked<bool> {
+    let Some(spelling) = spelling.strip_prefix(&heading(table)[..]).filter(|it| !it.is_empty()) else {
+        return Ok(false);
+    };
     let mut reader = row::Reader::new(spelling);
-    columns(table).try_for_each(|at| reader.read().map(|value| row[at] = value))
+    columns(table).try_for_each(|at| reader.read().map(|value| row[at] = value)).map(|()| true)
 }
 
 /// The spelling of the row that has this stored `value`.
 pub fn of(table: &Table, value: Option<&Bytes>) -> Checked<Option<Bytes>> {
     let Some(value) = value else { return Ok(None) };
-    let (mut row, mut spelling) = (vec![Value::Null; table.columns.len()], Vec::new());
-    table.decode_value(value, table.stored.iter().map(|at| table.key.contains(at)), &mut row)?;
+    let (mut row, mut spelling, key) = (vec![Value::Null; table.columns.len()], heading(table), table.key_columns());
+    table.decode_value(value, table.stored.iter().map(|at| key.contains(at)), &mut row)?;
     columns(table).for_each(|at| row::encode(&row[at], &mut spelling));
     Ok(Some(spelling.into()))
 }
 
+/// Spellings are kept only from format 11 on.
+fn heading(table: &Table) -> Vec<u8> {
+    table.later_key(|| Format::ELEVEN).map_or(vec![], |index| index.id.serial.to_be_bytes().into())
+}
+
 fn columns(table: &Table) -> impl Iterator<Item = usize> {
-    table.key[1..].iter().copied().filter(|&at| !key::round_trips(table.columns[at].of))
+    let is_later = table.has_row_ids();
+    let key = if is_later { table.key_columns() } else { &table.key[1..] };
+    key.iter().copied().filter(move |&at| is_later || !key::round_trips(table.columns[at].of))
 }

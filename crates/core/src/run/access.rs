@@ -119,11 +119,16 @@ impl Access for Run<'_> {
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
-        self.write(key, Some(value))
+        self.write(key, Some(value), None)
+    }
+
+    fn put_moved(&mut self, key: Bytes, value: Bytes, version: u64) -> Result<u64, Stop> {
+        self.writes.has_moved_rows = true;
+        self.write(key, Some(value), Some(version))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
-        self.write(key, None).map(drop)
+        self.write(key, None, None).map(drop)
     }
 
     fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
@@ -176,6 +181,10 @@ impl Access for Run<'_> {
 
     fn has_written(&self, key: &[u8]) -> bool {
         self.writes.get(key).is_some()
+    }
+
+    fn first_deleted(&self, span: &Span) -> Option<Bytes> {
+        self.writes.first_deleted(span)
     }
 
     fn use_unaccepted_rows(&mut self, is_allowed: bool) {

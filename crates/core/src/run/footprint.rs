@@ -302,6 +302,8 @@ pub(crate) struct WriteSet {
     index_bytes: usize,
     /// Whether any row may have a former spelling.
     has_spellings: bool,
+    /// Whether any row may have brought its number from another key.
+    pub(super) has_moved_rows: bool,
     /// See [`tidemark_base::Access::allow_restored_row`].
     pub is_restoring: bool,
     /// The run's memory, which lasts as long as its writes do.
@@ -503,6 +505,11 @@ impl WriteSet {
         written.or((self.last_read.0 == key).then_some(self.last_read.1))
     }
 
+    /// The number that the row has been given, if that may not follow from its key.
+    pub(super) fn kept_number(&self, key: &[u8]) -> Option<u64> {
+        self.has_moved_rows.then(|| self.rows.get(key))?.map(|pending| pending.number)
+    }
+
     pub(super) fn insert(&mut self, key: Bytes, before: Option<u64>, number: u64, value: Option<Bytes>) {
         let former_spelling = self.has_spellings.then(|| self.rows.get(&key)?.former_spelling.clone()).flatten();
         // Deleting a row that nobody else ever saw changes nothing.
@@ -563,15 +570,23 @@ impl WriteSet {
         span: &Span,
         direction: Direction,
     ) -> impl Iterator<Item = (Bytes, Row)> {
+        let committed = committed.into_iter().map(|(key, row)| (key, Some(row)));
+        let own = self.written_in(span, direction);
+        merge_by_key(committed, own, direction, |_, own| own).filter_map(|(key, row)| Some((key, row?)))
+    }
+
+    pub(super) fn first_deleted(&self, span: &Span) -> Option<Bytes> {
+        self.written_in(span, Direction::Forward).find(|(_, row)| row.is_none()).map(|(key, _)| key)
+    }
+
+    fn written_in(&self, span: &Span, direction: Direction) -> impl Iterator<Item = (Bytes, Option<Row>)> {
         let own =
             range(&self.rows, &span.start, &span.end, direction).map(|(key, pending)| (key.clone(), pending.row()));
         let mut shelved: Box<dyn Iterator<Item = _>> = Box::new(std::iter::empty());
         for shelf in self.shelves.iter().take_while(|_| is_index_entry(&span.start)) {
             shelved = Box::new(merge_by_key(shelved, shelf.within(span, direction), direction, |one, _| one));
         }
-        let own = merge_by_key(own, shelved.map(|(key, pending)| (key, pending.row())), direction, |own, _| own);
-        let committed = committed.into_iter().map(|(key, row)| (key, Some(row)));
-        merge_by_key(committed, own, direction, |_, own| own).filter_map(|(key, row)| Some((key, row?)))
+        merge_by_key(own, shelved.map(|(key, pending)| (key, pending.row())), direction, |own, _| own)
     }
 }
 

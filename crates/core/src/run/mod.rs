@@ -302,7 +302,8 @@ impl<'a> Run<'a> {
         Ok(UnstoredChanges::new(self.rows.placement, fragment, changes))
     }
 
-    fn write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<u64, Stop> {
+    /// `brought` is the version of a row that [has moved](tidemark_base::Access::put_moved) here.
+    fn write(&mut self, key: Bytes, value: Option<Bytes>, brought: Option<u64>) -> Result<u64, Stop> {
         let fragment = Fragment::of(&key);
         if !self.can_write {
             return Err(Stop::ReadOnly);
@@ -323,12 +324,13 @@ impl<'a> Run<'a> {
             None => self.committed(holding, &key, None)?.map(|row| row.version),
         };
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
-        if before.is_none() && self.discipline != Discipline::Snapshot && !self.numbering.has(fragment) {
+        if before.or(brought).is_none() && self.discipline != Discipline::Snapshot && !self.numbering.has(fragment) {
             deletions_key(self.rows.placement, fragment).inspect(|key| self.reads.push(Read::whole(Keys::One(key))));
         } else if before.is_some() && value.is_none() && !self.deleted_from.contains(&fragment) {
             self.deleted_from.push(fragment);
         }
-        let number = before.map_or_else(|| self.numbering.first_number(self.frontier, fragment), |number| number + 1);
+        let number = before.map(|number| number + 1).max(brought).max(self.writes.kept_number(&key));
+        let number = number.unwrap_or_else(|| self.numbering.first_number(self.frontier, fragment));
         self.writes.insert(key, before, number, value);
         self.rows.is_bulk = self.writes.len() >= BULK_WRITES_MIN;
         let tuning = &self.view.context.tuning;

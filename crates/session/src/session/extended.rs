@@ -437,6 +437,8 @@ fn tag_after_end(prepared: &Prepared, name: &str) -> Result<&'static str> {
         Kind::Query(statement, it) if it.can_write && statement.looks_like_write() => {
             Err(SqlError::unsupported("executing a write's portal after its end", "Bind it again."))
         }
+        Kind::Command(command) if matches!(**command, Command::Show(_)) => Ok("SHOW"),
+        Kind::Fetch(..) => Ok("FETCH 0"),
         _ => Ok("SELECT 0"),
     }
 }

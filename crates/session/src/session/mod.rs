@@ -95,6 +95,8 @@ pub struct Session<H: Host> {
     /// The request id of a transaction that failed because a statement must be prepared again, and its first statement. Drivers
     /// do that and send it again unasked, so on a direct connection the id goes to the next query if that is the same.
     id_for_rerun: Option<(String, Arc<Statement>)>,
+    /// Whether a request id has been refused, and the client has sent all that followed without waiting to hear of that.
+    is_behind_refused_id: bool,
     /// The next messages, if they have been taken from the host in search of a request id.
     read_ahead: VecDeque<Result<Frame, Hangup>>,
 }
@@ -136,6 +138,7 @@ impl<H: Host> Session<H> {
             history: History::new(login.position),
             exchange: Exchange::default(),
             id_for_rerun: None,
+            is_behind_refused_id: false,
             read_ahead: VecDeque::new(),
             runner: Runner::new(host, shared, login.location, login.identity, sender, login.watch, memory.reserve()),
             memory,
@@ -299,6 +302,8 @@ impl<H: Host> Session<H> {
     /// Sends ReadyForQuery.
     async fn end_exchange(&mut self) -> Result<(), Hangup> {
         self.exchange = Exchange::default();
+        self.is_behind_refused_id =
+            self.is_behind_refused_id && (!self.read_ahead.is_empty() || self.host().has_input());
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
         }
@@ -375,6 +380,9 @@ impl<H: Host> Session<H> {
             let rerun = rerun.filter(|_| own_id.is_none() && self.settings.is_direct_connection);
             let request_id = self.settings.take_request_id().or(rerun.map(|(request_id, _)| request_id));
             request_id.into_iter().chain(own_id).try_for_each(|request_id| transaction.name(request_id))?;
+            if self.is_behind_refused_id && !transaction.has_request_id() {
+                return Err(errors::behind_refused_id());
+            }
         }
         transaction.add(call, self.exchange.arrived, &self.settings)?;
         transaction.known = known.cloned();
@@ -469,6 +477,7 @@ impl<H: Host> Session<H> {
             true => Box::pin(self.execute_calls(Ending::StayOpen)).await,
             // Its client would take the next transaction for safe to repeat.
             false if self.settings.has_local_request_id() => {
+                self.is_behind_refused_id = true;
                 let message = "a local tidemark.request_id would end with this transaction, and name no query";
                 Err(SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message)
                     .with_hint("Send it together with its query, or after BEGIN, or do not make it local."))

@@ -33,7 +33,7 @@ impl<H: Host> Session<H> {
             return Ok(());
         }
         // A COMMIT that fails ends its block.
-        self.block.status = BlockStatus::None;
+        (self.block.status, self.is_behind_refused_id) = (BlockStatus::None, true);
         Err(errors::stray_request_id())
     }
 

@@ -142,6 +142,10 @@ impl Host for SimulatedHost {
         next.map(|frame| (frame.tag, &frame.body[..])).eq(messages.iter().copied())
     }
 
+    fn has_input(&mut self) -> bool {
+        !self.0.borrow().from_client.is_empty()
+    }
+
     fn skip(&mut self, messages: &[(u8, &[u8])]) {
         self.0.borrow_mut().from_client.drain(..messages.len());
     }

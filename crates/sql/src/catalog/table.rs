@@ -1,7 +1,7 @@
 //! A table's definition. It is stored as it is, so its fields are a disk format.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, OwnerId, Placement, TableId};
+use tidemark_base::{Format, Fragment, OwnerId, Placement, TableId};
 use tidemark_value::{Modifier, Type, Value};
 
 use super::{ForeignKey, Grants, Index, own_name};
@@ -244,8 +244,8 @@ impl Table {
         self.feed_bases.iter().find(|(other, _)| *other == owner).map_or(0, |&(_, base)| base)
     }
 
-    pub fn await_restore(&mut self, wanted: Option<bool>, format: tidemark_base::Format) {
-        self.awaits_restore = wanted.unwrap_or(self.awaits_restore) && format >= tidemark_base::Format::ELEVEN;
+    pub fn await_restore(&mut self, wanted: Option<bool>, format: Format) {
+        self.awaits_restore = wanted.unwrap_or(self.awaits_restore) && format >= Format::ELEVEN;
     }
 
     /// Whether all its rows are from the transaction that has read this definition.
@@ -268,13 +268,21 @@ impl Table {
 
     /// The name and the columns of the primary key, as the user has declared it.
     pub fn primary_key(&self) -> Option<(&str, &[usize])> {
-        let index =
-            || self.indexes.iter().find(|index| index.is_constraint() && own_name(&index.name) == self.key_name);
         let columns = match &self.declared_key {
-            Some(declared) if declared.is_empty() => &index()?.columns,
+            Some(declared) if declared.is_empty() => &self.key_index()?.columns,
             declared => declared.as_ref().unwrap_or(&self.key),
         };
         Some((&self.key_name, columns))
+    }
+
+    fn key_index(&self) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.is_constraint() && own_name(&index.name) == self.key_name)
+    }
+
+    /// The index of a primary key that came by `ALTER TABLE`, from format 11 on. Row ids and the feed then follow it.
+    #[inline]
+    pub fn later_key(&self, format: impl FnOnce() -> Format) -> Option<&Index> {
+        self.has_row_ids().then(|| self.key_index())?.filter(|_| format() >= Format::ELEVEN)
     }
 
     /// The catalog's name for the primary key, if the rows are stored by it.

@@ -131,6 +131,9 @@ impl Compiler<'_> {
             compiler.deeper(VIEW_LEVELS, |compiler| compiler.query(&query, &[], outside))
         });
         (self.scopes, self.variables, self.parameters) = outer;
+        if compiled.as_ref().is_ok_and(|(select, _)| super::planner::may_hide_by_other_rows(select)) {
+            self.unit.guarded.extend(self.unit.requirements[earlier_requirements..].iter().cloned());
+        }
         // Whoever may read the view needs no privilege on its tables.
         self.unit.waived.extend(self.unit.requirements.drain(earlier_requirements..));
         self.unit.requirements.push(Requirement::new(Privilege::Select, "view", &view.name, &view.grants));

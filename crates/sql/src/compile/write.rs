@@ -261,8 +261,10 @@ impl Compiler<'_> {
     }
 
     fn conflict(&mut self, table: &Arc<Table>, relation: &Relation, written: &tree::OnConflict) -> Result<Conflict> {
+        if written.arbiter.is_some() || written.update.is_some() {
+            self.require(Privilege::Select, table);
+        }
         let Some(change) = &written.update else { return Ok(Conflict::Skip) };
-        self.require(Privilege::Select, table);
         self.require(Privilege::Update, table);
         let mut excluded = self.table_relation(table, Some("excluded"))?;
         // A row that was never written has no version.
@@ -301,7 +303,9 @@ impl Compiler<'_> {
         // PostgreSQL evaluates them in the order of the columns.
         assignments.sort_by_key(|(column, _)| *column);
         let assigns = |key: &[usize]| assignments.iter().any(|(column, _)| key.contains(column));
-        let indexes = (0..table.indexes.len()).filter(|&index| assigns(&table.indexes[index].key)).collect();
+        // Every entry ends in the row's id, which changes with its primary key.
+        let changes_id = table.has_row_ids() && assigns(table.key_columns());
+        let indexes = (0..table.indexes.len()).filter(|&at| changes_id || assigns(&table.indexes[at].key)).collect();
         Ok(Change { filter: None, moves: assigns(&table.key), indexes, assignments })
     }
 

@@ -280,6 +280,7 @@ fn add_primary_key(
         IndexDefinition { name: Some(key_name.clone()), columns: written.1.clone(), kind: IndexKind::Constraint };
     let first_new = table.columns.len();
     unique::add(&mut table, &index, first_new, statement, catalog)?;
+    catalog.end_feed_cursors(&mut table)?;
     Ok(catalog.put_table(Table { key_name, ..table })?)
 }
 

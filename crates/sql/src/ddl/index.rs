@@ -118,6 +118,7 @@ pub fn remove(table: &mut Table, at: usize, catalog: &mut Catalog) -> Result {
     let name = own_name(&table.indexes[at].name);
     if table.key_name == name {
         table.key_name.clear();
+        catalog.end_feed_cursors(table)?;
     }
     Ok(catalog.drop_index(table, at)?)
 }

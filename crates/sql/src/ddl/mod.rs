@@ -276,6 +276,10 @@ fn rename(
         (Renaming::To(new), _) => rename::relation(&old, &name_beside(&old, new), catalog)?,
         (Renaming::ToSchema(schema), _) if catalog.indexed_table(&old)?.is_none() => {
             let new = full_name(&catalog.existing_schema(schema)?.name, own_name(&old));
+            if catalog.sequence(&old)?.is_some_and(|sequence| sequence.owned_by.is_some()) {
+                let message = "cannot move an owned sequence into another schema";
+                return Err(fail(sqlstate::FEATURE_NOT_SUPPORTED, message).with_hint("Move its table.").into());
+            }
             if new != old {
                 rename::relation(&old, &new, catalog)?;
             }

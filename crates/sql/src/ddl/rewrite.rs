@@ -129,8 +129,10 @@ fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) 
 /// New storage counts its changes and versions from 1, so `new` adds to them what the old one had reached.
 ///
 /// Each step of a `_version` is a change in its owner's feed, so no key has got further above its owner's floor than that feed is long.
+/// A row that can change its owner may have taken its steps in all the feeds.
 /// The change of storage takes one number itself. A reader that has seen all the others then asks for one that is gone, and learns of it.
 fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Result {
+    let mut reached = 0;
     for owner in if old.is_new() { vec![] } else { proof::written_here(old, catalog) } {
         let fragment = Fragment { table: old.id, owner };
         let Some((length, _)) = catalog.access.last_change(fragment)? else {
@@ -138,14 +140,15 @@ fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Re
             return Err(fail(sqlstate::SERIALIZATION_FAILURE, message).into());
         };
         // The floor holds in the new storage too, but only for rows that keep their owner.
-        let keeps_owners = new.home == old.home && new.key.first() == old.key.first();
+        let keeps_owners = new.home == old.home && new.key.first() == old.key.first() && !old.has_owner_outside_key();
         let floor = if keeps_owners { 0 } else { old.floor(fragment, catalog.access.placement()) };
         if length > 0 {
             new.feed_bases.retain(|(other, _)| *other != owner);
             new.feed_bases.push((owner, old.feed_base(owner) + length + 1));
         }
-        if floor + length > 0 {
-            new.version_base = new.version_base.max(old.version_base + floor + length + 1);
+        reached = floor + length + if old.has_owner_outside_key() { reached } else { 0 };
+        if reached > 0 {
+            new.version_base = new.version_base.max(old.version_base + reached + 1);
         }
     }
     Ok(())

@@ -47,9 +47,9 @@ pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &m
             continue;
         } else if let Some(value) = bytes_of(value) {
             table.decode(&key, value, access.placement(), &mut vec![Value::Null; table.columns.len()])?;
-            crate::spelling::write_row(table, key, Some(Bytes::copy_from_slice(value)), access)?;
+            crate::spelling::write_row(table, key, Some(Bytes::copy_from_slice(value)), None, access)?;
         } else if access.get(&key)?.is_some() {
-            crate::spelling::write_row(table, key, None, access)?;
+            crate::spelling::write_row(table, key, None, None, access)?;
         }
     }
     Ok(Value::Int(kept))

@@ -56,6 +56,8 @@ pub struct Plan {
     pub dependencies: crate::catalog::Dependencies,
     /// Those of the statement itself. Each function has its own.
     pub requirements: Vec<Requirement>,
+    /// See [`Unit::guarded`].
+    pub guarded: BTreeSet<Requirement>,
     pub chances: BTreeSet<Chance>,
     pub reads_feed_or_draw: bool,
     pub guesses: Guesses,
@@ -159,6 +161,8 @@ pub struct Unit {
     pub requirements: Vec<Requirement>,
     /// What a role would need in order to run the queries of the views itself.
     pub waived: BTreeSet<Requirement>,
+    /// The same, for the views that could show more if they read less.
+    pub guarded: BTreeSet<Requirement>,
     pub tables: TableUses,
     pub writes: bool,
     pub has_volatile_call: bool,

@@ -198,6 +198,13 @@ impl<'run> Machine<'run> {
         }
     }
 
+    /// Until then an update could change what is now the key, and keep its row id.
+    fn precedes_later_key(&mut self, table: &Table, change: &Change) -> Result<bool> {
+        let Some(index) = table.later_key(|| self.access.format()) else { return Ok(false) };
+        let built = self.access.get(&index.progress_key(Fragment::of(&change.key).owner))?;
+        Ok(built.is_some_and(|built| change.position <= built.position))
+    }
+
     fn change_row(
         &mut self,
         table: &Table,
@@ -218,19 +225,23 @@ impl<'run> Machine<'run> {
         }
         if spelling::is_kept(table, self.access) {
             let spelt = if deleted { Some(change.value.clone()) } else { spelling::of(table, Some(&change.value))? };
-            let Some(spelt) = spelt.filter(|it| !it.is_empty() && change.operation != Operation::Respell) else {
+            if change.operation == Operation::Respell
+                || !spelling::decode(table, &spelt.unwrap_or_default(), &mut row)?
+                || change.operation == Operation::Update && self.precedes_later_key(table, change)?
+            {
                 let message =
                     format!("change {seq} of table {} may spell its key otherwise than the row did", table.name);
-                let detail = "It gave the key an equal value, or it is a delete from before the feed kept spellings.";
+                let detail =
+                    "It gave the key an equal value, or it is from before the table had that key or the feed kept it.";
                 return Err(start_again(message).with_detail(detail).into());
-            };
-            spelling::decode(table, &spelt, &mut row)?;
+            }
         }
         let object = |row: &[Value], columns: &mut dyn Iterator<Item = usize>| {
             let field = |index: usize| (table.columns[index].name.as_str(), &row[index]);
             json::object(columns.map(field))
         };
-        let key = object(&row, &mut table.key.iter().copied().filter(|&column| !table.is_home_column(column)));
+        let key = table.later_key(|| self.access.format()).map_or(&table.key, |index| &index.columns);
+        let key = object(&row, &mut key.iter().copied().filter(|&column| !table.is_home_column(column)));
         let mut new_row = Value::Null;
         if !deleted && with_rows {
             table.decode_value(&change.value, std::iter::repeat(true), &mut row)?;

@@ -98,7 +98,7 @@ impl<'run> Machine<'run> {
             self.returning(write, sink)?;
         }
         for (entries, &(key, _)) in all.into_iter().zip(matches) {
-            self.write_row(&write.table, key.clone(), None)?;
+            self.delete_row(&write.table, key.clone())?;
             self.remove_entries(write, entries)?;
         }
         Ok(())

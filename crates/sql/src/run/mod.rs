@@ -10,7 +10,7 @@
 //! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join` with `hashed`, `combination`, `with`,
 //!   `generator`, `views` and `system` make the other rows.
 //! - Queries: `select` filters and limits them, `sorted` puts them in order, `group` aggregates them, `sorter` spills them, and `expansion` adds sets and `window` functions.
-//! - Writes: `write` and `joined_write`, with `constraints`, `references` and `index_upkeep`.
+//! - Writes: `write` and `joined_write`, with `constraints`, `references`, `row_identity` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
@@ -41,6 +41,7 @@ mod reach;
 mod references;
 mod routine;
 mod row;
+mod row_identity;
 mod rule;
 mod scan;
 mod seek;
@@ -119,6 +120,9 @@ struct Machine<'run> {
     /// Whether a `SECURITY DEFINER` function is under way.
     is_in_definer: bool,
     scope: Scope,
+    /// Whether a view or a definer function decides, by what it reads, what the role may see or do. The session's own choice of
+    /// a scope may then keep no rows from it.
+    is_guarding: bool,
     share: Option<Box<reach::Share>>,
     key_changes: KeyChanges<'run>,
     access: &'run mut dyn Access,
@@ -189,7 +193,7 @@ pub fn run(
     }
     if let Some(grantee) = grantee {
         grantee.check(plan.all_requirements())?;
-        machine.grantee = Some(grantee);
+        (machine.grantee, machine.is_guarding) = (Some(grantee), grantee.check(&plan.guarded).is_err());
     }
     if machine.context.session.settings.is_some() {
         machine.enter_scope()?;
@@ -291,6 +295,7 @@ fn bare_plan(frame_slots: usize) -> Plan {
         routines: vec![],
         dependencies: Default::default(),
         requirements: vec![],
+        guarded: Default::default(),
         chances: Default::default(),
         reads_feed_or_draw: false,
         guesses: Default::default(),
@@ -321,6 +326,7 @@ impl<'run> Machine<'run> {
             told: None,
             level: Group::Administrator,
             is_in_definer: false,
+            is_guarding: false,
             scope: Scope::All,
             share: None,
             key_changes: KeyChanges::new(memory),

@@ -111,8 +111,12 @@ impl Machine<'_> {
         let mut failure = None;
         self.sift(&reach.by_values, reach, &mut candidates, &mut failure)?;
         candidates.retain(|&mut (owner, _)| !self.is_plain(table, owner));
-        let is_meant = |machine: &Self, (owner, outcome): (OwnerId, Match)| {
+        let is_chosen = |machine: &Self, (owner, outcome): (OwnerId, Match)| {
             outcome > Match::Unnamed || scope::covers(machine.scope, table, owner, machine.access)
+        };
+        let assigned = self.is_guarding.then(|| scope::assigned(self.context.session.settings.as_deref())).flatten();
+        let is_meant = |machine: &Self, it: (OwnerId, Match)| {
+            is_chosen(machine, it) || assigned.is_some_and(|scope| scope::covers(scope, table, it.0, machine.access))
         };
         if let Some(test) = &reach.by_rows {
             let may_name = test.may_name();
@@ -125,6 +129,9 @@ impl Machine<'_> {
         let missing = Candidates::from_iter(candidates.iter().copied().filter(|it| !self.access.holds(fragment(it.0))));
         if let Some(&(owner, _)) = missing.iter().find(|(_, outcome)| *outcome == Match::Named) {
             return Err(refusal(Stop::NotHeld(fragment(owner)), reach.is_written).into());
+        }
+        if assigned.is_some() && !candidates.iter().all(|candidate| is_chosen(self, *candidate)) {
+            return Err(scope::lifts_guard(self.scope, table).into());
         }
         if !missing.is_empty() {
             let owners = Vec::from_iter(missing.iter().map(|&(owner, _)| owner));

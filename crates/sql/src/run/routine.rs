@@ -82,7 +82,8 @@ impl<'run> Machine<'run> {
         if routine.is_definer || routine.search_path.is_some() {
             self.require_no_own_schema(routine)?;
         }
-        let callers_rights = (self.grantee, self.is_in_definer);
+        let callers_rights = (self.grantee, self.is_in_definer, self.is_guarding);
+        self.is_guarding |= self.grantee.is_some() && grantee.is_none_or(|it| it.check(&routine.unit.guarded).is_err());
         (self.grantee, self.is_in_definer) = (grantee, self.is_in_definer || routine.is_definer && grantee.is_none());
         let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
         self.slots.resize_with(frame + routine.unit.frame_slots, Value::default);
@@ -101,7 +102,7 @@ impl<'run> Machine<'run> {
         };
         let outcome = outcome.and_then(|_| result(self, routine));
         (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use) = caller;
-        (self.grantee, self.is_in_definer) = callers_rights;
+        (self.grantee, self.is_in_definer, self.is_guarding) = callers_rights;
         if let Some(path) = callers_path {
             replace_search_path(path, self.access);
         }

@@ -171,11 +171,17 @@ impl Machine<'_> {
         Ok(VisiblePage { rows, rest })
     }
 
-    /// Puts or deletes a row, and returns the `_version` of one that is put.
+    /// Returns the row's stored version, which it may have `brought` from another key.
     #[inline]
-    pub fn write_row(&mut self, table: &Table, key: Bytes, value: Option<Bytes>) -> Result<u64> {
-        self.prepare_write(&key, value.is_some())?;
-        spelling::write_row(table, key, value, self.access)
+    pub fn put_row(&mut self, table: &Table, key: Bytes, value: Bytes, brought: Option<u64>) -> Result<u64> {
+        self.prepare_write(&key, true)?;
+        spelling::write_row(table, key, Some(value), brought, self.access)
+    }
+
+    #[inline]
+    pub fn delete_row(&mut self, table: &Table, key: Bytes) -> Result {
+        self.prepare_write(&key, false)?;
+        spelling::write_row(table, key, None, None, self.access).map(drop)
     }
 
     #[inline]

@@ -31,6 +31,8 @@ pub struct Pending {
     pub value: Bytes,
     /// Its key before, if that was another.
     moved_from: Option<Bytes>,
+    /// The stored version that it brings from there, once it has left.
+    version: Option<u64>,
     /// The index entries that it no longer has, and those that it newly has.
     stale: Entries,
     entries: Entries,
@@ -148,7 +150,7 @@ impl<'run> Machine<'run> {
             self.require_unwritten(key, "deleted")?;
             self.note_deleted(write, key)?;
             let entries = self.entries(write, key, 0..write.table.indexes.len());
-            self.write_row(&write.table, Bytes::copy_from_slice(key), None)?;
+            self.delete_row(&write.table, Bytes::copy_from_slice(key))?;
             self.remove_entries(write, entries)?;
             return self.returning(write, sink);
         };
@@ -252,12 +254,23 @@ impl<'run> Machine<'run> {
             return Ok(0);
         }
         self.check(write)?;
-        let key = self.encode_key(write)?;
+        let mut key = self.encode_key(write)?;
+        let draws_row_id = write.table.has_row_ids() && !insert.columns.contains(&write.table.key[1]);
+        if draws_row_id && self.follow_later_key(write, &key, None)? {
+            key = self.encode_key(write)?;
+        }
         let mut entries = self.entries(write, &key, 0..write.table.indexes.len());
         let pending = match (self.conflict(write, insert, &key, &mut entries)?, &insert.conflict) {
             (None, _) => {
                 self.note_written(write, None, &key)?;
-                Pending { value: self.encode_value(write)?, key, moved_from: None, stale: vec![], entries }
+                Pending {
+                    value: self.encode_value(write)?,
+                    key,
+                    moved_from: None,
+                    version: None,
+                    stale: vec![],
+                    entries,
+                }
             }
             (Some(_), Conflict::Fail | Conflict::Skip) => return Ok(0),
             (Some((key, _)), Conflict::Update(..))
@@ -356,7 +369,7 @@ impl<'run> Machine<'run> {
         let count = rows.len() as u64;
         let mut all = Entries::new();
         for (key, entries) in rows {
-            self.write_row(&write.table, key, None)?;
+            self.delete_row(&write.table, key)?;
             all.extend(entries);
         }
         // The store finds each key sooner beside the last.
@@ -373,26 +386,31 @@ impl<'run> Machine<'run> {
             values.push(self.value(expr)?);
         }
         let old_entries = self.entries(write, old_key, change.indexes.iter().copied());
+        let old_entry = self.later_key_entry(write, old_key);
         let needs_old_row = write.references.is_some() || !write.table.rules_on_trial.is_empty();
         let old_row = needs_old_row.then(|| self.row(write).to_vec());
         for ((column, _), value) in change.assignments.iter().zip(&mut values) {
             self.set(write.row + column, std::mem::take(value));
         }
         self.check(write)?;
-        let key = if change.moves { self.encode_key(write)? } else { Bytes::copy_from_slice(old_key) };
+        let mut key = if change.moves { self.encode_key(write)? } else { Bytes::copy_from_slice(old_key) };
+        if old_entry.is_some() && self.follow_later_key(write, &key, old_entry.as_ref())? {
+            key = self.encode_key(write)?;
+        }
         if let Some(old_row) = &old_row {
             self.note_written(write, Some((old_key, old_row)), &key)?;
         }
         let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
         let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied()));
-        Ok(Pending { key, value: self.encode_value(write)?, moved_from, stale, entries })
+        Ok(Pending { key, value: self.encode_value(write)?, moved_from, version: None, stale, entries })
     }
 
     /// Removes what a changed row leaves behind.
     #[inline]
     pub fn leave(&mut self, write: &Write, pending: &mut Pending) -> Result {
         if let Some(old_key) = &pending.moved_from {
-            self.write_row(&write.table, old_key.clone(), None)?;
+            pending.version = self.version_after_move(write, old_key, &pending.key)?;
+            self.delete_row(&write.table, old_key.clone())?;
         }
         if pending.stale.is_empty() { Ok(()) } else { self.remove_entries(write, std::mem::take(&mut pending.stale)) }
     }
@@ -401,13 +419,13 @@ impl<'run> Machine<'run> {
     /// come back with its key, for the caller to check that they are unique.
     #[inline]
     pub fn put(&mut self, write: &Write, pending: Pending) -> Result<Option<(Bytes, Entries)>> {
-        let Pending { key, value, moved_from, entries, .. } = pending;
+        let Pending { key, value, moved_from, version, entries, .. } = pending;
         if moved_from.is_some() && self.occupant(&key)?.is_some() {
             return Err(self.duplicate(write, &write.table.key_name, write.table.key_columns()));
         }
         let indexed = (!entries.is_empty()).then(|| (key.clone(), entries));
         let version = write.table.version_offset(&key, self.access.placement())
-            + self.write_row(&write.table, key, Some(value))?;
+            + self.put_row(&write.table, key, value, version)?;
         if let Some((key, entries)) = &indexed {
             self.add_entries(write, key, entries)?;
         }

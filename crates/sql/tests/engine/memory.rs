@@ -217,7 +217,11 @@ impl Access for Memory {
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
-        let version = self.write(&key)? + 1;
+        self.put_moved(key, value, 0)
+    }
+
+    fn put_moved(&mut self, key: Bytes, value: Bytes, version: u64) -> Result<u64, Stop> {
+        let version = version.max(self.write(&key)? + 1).max(self.rows.get(&key).map_or(0, |row| row.version));
         self.rows.insert(key, Row { value, version, position: Position::MAX });
         Ok(version)
     }
@@ -244,6 +248,11 @@ impl Access for Memory {
 
     fn keys_written(&self, fragment: Fragment) -> Vec<Bytes> {
         self.undo.keys().filter(|key| Fragment::of(key) == fragment).cloned().collect()
+    }
+
+    fn first_deleted(&self, span: &Span) -> Option<Bytes> {
+        let mut written = self.undo.range(span.start.clone()..span.end.clone());
+        written.find(|(key, before)| before.is_some() && !self.rows.contains_key(*key)).map(|(key, _)| key.clone())
     }
 
     fn follow_older_schemas(&mut self, _: SchemaBarrier) {}

@@ -26,6 +26,16 @@ fn a_row_limit_bounds_what_a_query_writes() {
 }
 
 #[test]
+fn a_finished_portal_keeps_the_tag_of_its_command() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("BEGIN; DECLARE c CURSOR FOR SELECT 1", "BEGIN; DECLARE CURSOR; open");
+    wire.parse("", "SHOW TimeZone").bind("", "", &[], false).execute("", 0).execute("", 0);
+    wire.check_sync("parsed; bound; [UTC]; SHOW; SHOW; open");
+    wire.parse("", "FETCH 5 FROM c").bind("", "", &[], false).execute("", 0).execute("", 0);
+    wire.check_sync("parsed; bound; [1]; FETCH 1; FETCH 0; open");
+}
+
+#[test]
 fn a_cursor_takes_parameters_and_its_rows_must_hold_at_commit() {
     let (_cluster, mut wire, mut other) = start();
     wire.check(&format!("{TAKE_FUNCTION}; COMMIT; BEGIN"), "CREATE FUNCTION; ?25P01; COMMIT; BEGIN; open");

@@ -86,6 +86,29 @@ pub fn hides_rows(query: &Select) -> bool {
     !is_one_table || !has_only(query, &[Groups, Windows, Distinct, Order, Lock, Memos])
 }
 
+/// Whether a view might show a further row or value, if some other row were not read. Totals in its own outputs do not count.
+pub fn may_hide_by_other_rows(view: &Select) -> bool {
+    !only_adds_rows(view, true)
+}
+
+fn only_adds_rows(query: &Select, is_outermost: bool) -> bool {
+    fn reads_nothing(expr: &Expr) -> bool {
+        !matches!(expr, Expr::Subquery(_) | Expr::Call { .. }) && expr.children().iter().all(reads_nothing)
+    }
+    let Source::Unplanned(sources) = &query.source else { return false };
+    let keeps_all = is_outermost && query.filter.is_none() && sources.conditions.is_empty();
+    let only_adds = |joined: &Joined| match &joined.part {
+        _ if joined.optional && !keeps_all || !joined.on.iter().all(reads_nothing) => false,
+        Part::Source(Source::Table(_)) => true,
+        Part::Source(Source::Select(inner)) => stack::with_stack(|| only_adds_rows(inner, false)),
+        _ => false,
+    };
+    let clauses: &[_] = if is_outermost { &[Groups, Windows] } else { &[] };
+    has_only(query, &[clauses, &[Where, Sets, Distinct, Order, Lock]].concat())
+        && query.exprs().chain(&sources.conditions).all(reads_nothing)
+        && sources.list.iter().all(only_adds)
+}
+
 /// Whether a source of the reader's tells nothing by being read, so that a hidden row may lead to it.
 pub fn is_silent(joined: &Joined) -> bool {
     let are_silent = |sources: &Sources| {
