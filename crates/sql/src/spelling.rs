@@ -77,5 +77,5 @@ fn heading(table: &Table) -> Vec<u8> {
 fn columns(table: &Table) -> impl Iterator<Item = usize> {
     let is_later = table.has_row_ids();
     let key = if is_later { table.key_columns() } else { &table.key[1..] };
-    key.iter().copied().filter(move |&at| is_later || !key::round_trips(table.columns[at].of))
+    key.iter().copied().filter(move |&at| at != table.key[0] && (is_later || !key::round_trips(table.columns[at].of)))
 }
