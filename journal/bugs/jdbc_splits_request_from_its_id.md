@@ -4,12 +4,14 @@
 
 **How it showed.** `SELECT tidemark.request_id(?); INSERT ...` gave `25P01` twice, and stored two rows.
 
-**Cause.** The driver sends each statement as a Query of its own, in one write. The session refused the first and forgot that.
+**Cause.** The driver sends each statement as a Query of its own, without waiting. The session refused the first and forgot that.
 
-**Fix.** If more input is there before the refusal is sent, its client cannot have heard. Queries with no id are then refused too, until the session answers with nothing unread.
+**Fix.** The session holds the refusal back until more input comes, or for a second. What comes by then was sent unaware, so its queries are refused too unless they have an id. That goes on until the client is silent for a second.
+
+**A wrong guess.** The first fix looked only at input that had arrived. But the driver flushes each Query, and one write of two got through.
 
 **Rejected.** Refusing until the next id comes would hit a pooler's other clients. Ending the connection would break programs that go on after `25P01`.
 
-**Cost.** A client that pipelines unrelated queries behind a lone SET has those refused too. Input that the network holds up exactly at the end of a message is not seen, which leaves [the open case](jdbc_batch_outruns_its_id.md).
+**Cost.** A client that pipelines unrelated queries behind a lone SET has those refused too. The refusal takes a second. A longer stall between two of the queries still lets the later one run, as in [the open case](jdbc_batch_outruns_its_id.md).
 
 **Test.** `tests/defects/sessions/jdbc_splits_request_from_its_id.py`.

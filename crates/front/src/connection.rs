@@ -124,8 +124,9 @@ impl Host for Connection {
         self.socket.begins_with(messages)
     }
 
-    fn has_input(&mut self) -> bool {
-        self.socket.look_for_input()
+    /// The next read finds any failure again.
+    async fn has_input_within(&mut self, time_max: Duration) -> bool {
+        self.socket.has_input() || matches!(tokio::time::timeout(time_max, self.socket.fill()).await, Ok(Ok(())))
     }
 
     fn skip(&mut self, messages: &[(u8, &[u8])]) {

@@ -46,8 +46,8 @@ pub trait Host {
     /// Whether the next messages have all arrived, and have exactly these tags and bodies.
     fn are_next(&self, messages: &[(u8, &[u8])]) -> bool;
 
-    /// Whether any part of a further message has arrived. It does not wait.
-    fn has_input(&mut self) -> bool;
+    /// Whether any part of a further message has arrived, or does within `time_max`.
+    async fn has_input_within(&mut self, time_max: Duration) -> bool;
 
     /// Passes over `messages`, which [are next](Self::are_next).
     fn skip(&mut self, messages: &[(u8, &[u8])]);

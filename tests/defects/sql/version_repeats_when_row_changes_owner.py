@@ -24,7 +24,7 @@ with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[groups]\nG = ["A",
     if control := stale_update("customer = 'first'"):
         not_staged(f"the control changed {control}")
     found = stale_update("customer = 'first', port = 'G'")
-    [(booking,)] = sql(first, "INSERT INTO bookings (customer) VALUES ('nobody') RETURNING id")
+    [(booking, start)] = sql(first, "INSERT INTO bookings (customer) VALUES ('nobody') RETURNING id, _version")
     versions = []
     for ports in ["G", "A", "GG", "AG", "AGA", "A", "G"]:
         sql(first, "BEGIN")
@@ -33,6 +33,6 @@ with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[groups]\nG = ["A",
         sql(first, "COMMIT")
         versions += shown | {sql(first, f"SELECT _version FROM bookings WHERE id = {booking}")[0][0]}
 verdict(
-    bool(found) or versions != list(range(2, 9)),
+    bool(found) or versions != list(range(start + 1, start + 8)),
     f"a stale compare-and-set changed {found}; a moving row had the versions {versions}",
 )

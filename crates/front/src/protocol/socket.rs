@@ -118,15 +118,6 @@ impl Socket {
         !self.input.is_empty()
     }
 
-    /// The same, after taking what the stream has ready. A later read finds any failure again.
-    pub fn look_for_input(&mut self) -> bool {
-        if !self.has_input() {
-            let _ =
-                std::pin::pin!(tokio::task::unconstrained(self.fill())).poll(&mut Context::from_waker(Waker::noop()));
-        }
-        self.has_input()
-    }
-
     /// Completes if the client closes the connection. What it sends meanwhile is kept.
     pub async fn closed(&mut self) {
         while !self.at_end {

@@ -47,6 +47,8 @@ use crate::{Host, Location, Metric, Ran, Shared, Watch, errors};
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// What keeping track of a call costs, beyond the messages that made it.
 const CALL_OVERHEAD_BYTES: usize = 192;
+/// A client that is silent for so long is taken to be waiting for its answer.
+const PAUSE_IN_REQUEST_MAX: Duration = Duration::from_secs(1);
 
 /// The errors that speak of a whole transaction, unless a function raised them. When statements come together with
 /// their COMMIT, one of these ends the block, as a failed COMMIT does. Any other leaves it failed.
@@ -302,8 +304,9 @@ impl<H: Host> Session<H> {
     /// Sends ReadyForQuery.
     async fn end_exchange(&mut self) -> Result<(), Hangup> {
         self.exchange = Exchange::default();
-        self.is_behind_refused_id =
-            self.is_behind_refused_id && (!self.read_ahead.is_empty() || self.host().has_input());
+        if self.is_behind_refused_id && self.read_ahead.is_empty() {
+            self.is_behind_refused_id = Box::pin(self.host().has_input_within(PAUSE_IN_REQUEST_MAX)).await;
+        }
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
         }

@@ -142,7 +142,7 @@ impl Host for SimulatedHost {
         next.map(|frame| (frame.tag, &frame.body[..])).eq(messages.iter().copied())
     }
 
-    fn has_input(&mut self) -> bool {
+    async fn has_input_within(&mut self, _: Duration) -> bool {
         !self.0.borrow().from_client.is_empty()
     }
 

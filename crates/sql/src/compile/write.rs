@@ -134,6 +134,7 @@ impl Compiler<'_> {
             rows: vec![],
             defaults: vec![],
             absent: vec![],
+            draws_row_ids: table.has_row_ids() && !columns.contains(&table.key[1]),
             conflict: Conflict::Fail,
             arbiters: Arbiters::default(),
         };

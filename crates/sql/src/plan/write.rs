@@ -57,6 +57,8 @@ pub struct Insert {
     pub defaults: Vec<(usize, Expr)>,
     /// The columns that a `COPY` leaves out, and that have a value [for older rows](crate::catalog::Table::absent).
     pub absent: Vec<usize>,
+    /// Whether the table has row ids, and the statement gives none.
+    pub draws_row_ids: bool,
     pub conflict: Conflict,
     pub arbiters: Arbiters,
 }

@@ -255,8 +255,7 @@ impl<'run> Machine<'run> {
         }
         self.check(write)?;
         let mut key = self.encode_key(write)?;
-        let draws_row_id = write.table.has_row_ids() && !insert.columns.contains(&write.table.key[1]);
-        if draws_row_id && self.follow_later_key(write, &key, None)? {
+        if insert.draws_row_ids && self.follow_later_key(write, &key, None)? {
             key = self.encode_key(write)?;
         }
         let mut entries = self.entries(write, &key, 0..write.table.indexes.len());
