@@ -32,6 +32,14 @@ with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[groups]\nG = ["A",
         shown = {sql(first, move)[0][0] for move in moves}
         sql(first, "COMMIT")
         versions += shown | {sql(first, f"SELECT _version FROM bookings WHERE id = {booking}")[0][0]}
+with cluster('[sites]\nA = 1\n[groups]\nG = ["A"]\n') as (_, sites):
+    alone = connect(sites["A"])
+    sql(alone, "CREATE TABLE b (id bigserial PRIMARY KEY, port text, n int) WITH (tidemark.owner_column = 'port')")
+    sql(alone, "INSERT INTO b (n) VALUES (0)")
+    highest = max(sql(alone, f"UPDATE b SET port = '{port}' RETURNING _version") for port in "A" * 10 + "G" * 10)
+    sql(alone, "ALTER TABLE b ALTER n TYPE int USING n + 1")
+    if (rewritten := sql(alone, "SELECT _version FROM b")) <= highest:
+        verdict(True, f"a rewrite took a row that had moved from version {highest} to {rewritten}")
 verdict(
     bool(found) or versions != list(range(start + 1, start + 8)),
     f"a stale compare-and-set changed {found}; a moving row had the versions {versions}",
