@@ -236,10 +236,21 @@ impl Network {
         for (_, token, _) in self.displaced.extract_if(.., |(.., until)| *until <= now) {
             self.connections.remove(&token);
         }
+        self.close_replaced(now);
         for &peer in self.neighbours.iter().filter(|&&peer| !self.faults.cuts_to(peer)) {
             if self.links.entry(peer).or_default().start_dialing(now) {
                 dial(peer);
             }
+        }
+    }
+
+    /// A member's process that has hung still has its connections when another takes its place. Without them it must call, and is refused.
+    fn close_replaced(&mut self, now: Moment) {
+        let process = |token| Some(self.connections.get(&token)?.wire().process?.id);
+        let replaced = |link: &Link| (process(link.previous?)? != process(link.sending?)?).then_some(link.previous?);
+        let members = self.links.iter().filter(|(peer, link)| peer.site == self.config.node.site && link.is_settled());
+        for token in Vec::from_iter(members.filter_map(|(_, link)| replaced(link))) {
+            self.close(now, token, &io::Error::other("another process has taken its place"));
         }
     }
 
