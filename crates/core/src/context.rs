@@ -29,6 +29,8 @@ pub(crate) struct Context {
     conduct_in_file: Arc<Conduct>,
     /// Those that the site has logged, in order. Both plans have their heirs.
     appointments: Arc<[Appointment]>,
+    /// Whether this is an admin site only by one of them.
+    is_appointed: bool,
     /// Shared by all the contexts of a node.
     stage_plans: Arc<Mutex<Option<StagePlans>>>,
     pub site: SiteId,
@@ -67,6 +69,7 @@ impl Context {
             plan,
             change: None,
             appointments: Arc::default(),
+            is_appointed: false,
             stage_plans: Arc::default(),
             site,
             tuning,
@@ -113,8 +116,15 @@ impl Context {
             (mixed.clone(), if stage == Stage::Switch { new.clone() } else { old.clone() })
         };
         let longest_link = base_plan.longest_usual_link();
-        Arc::new(Self { plan, base_plan, longest_link, change: Some((change, step)), ..self.clone() })
-            .with_appointments(&self.appointments)
+        Arc::new(Self {
+            plan,
+            base_plan,
+            longest_link,
+            change: Some((change, step)),
+            is_appointed: false,
+            ..self.clone()
+        })
+        .with_appointments(&self.appointments)
     }
 
     pub fn with_appointments(self: Arc<Self>, appointments: &[Appointment]) -> Arc<Self> {
@@ -122,6 +132,7 @@ impl Context {
             return self;
         }
         let mut next = Self { appointments: appointments.into(), ..Arc::unwrap_or_clone(self) };
+        let was_listed = next.plan.may_administer(next.site);
         for appointment in appointments {
             for plan in [&mut next.plan, &mut next.base_plan] {
                 if appointment.applies_to(&plan.settings.admin_sites) {
@@ -129,7 +140,13 @@ impl Context {
                 }
             }
         }
+        next.is_appointed |= !was_listed && next.plan.may_administer(next.site);
         Arc::new(next)
+    }
+
+    /// An appointed heir must first remove the lost sites. Until then they may come back, and would believe none of its changes.
+    pub fn may_change_catalog(&self) -> bool {
+        self.plan.may_administer(self.site) && !self.is_appointed && !self.placement().is_retired(self.site)
     }
 
     /// See [`crate::ClockTuning::many_sites`].

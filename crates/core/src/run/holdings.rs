@@ -94,8 +94,7 @@ impl<'a> Run<'a> {
         {
             return Err(Stop::Withheld(fragment));
         }
-        let is_allowed =
-            !fragment.is_catalog() || context.plan.may_administer(context.site) && !placement.is_retired(context.site);
+        let is_allowed = !fragment.is_catalog() || context.may_change_catalog();
         context.holding(fragment).filter(|holding| holding.is_writable() && is_allowed).ok_or(Stop::NotOwned(fragment))
     }
 

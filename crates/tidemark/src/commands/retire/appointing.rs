@@ -9,7 +9,7 @@ use tidemark_base::{Appointment, Format, Heirs};
 use tidemark_plan::Cluster;
 use tidemark_server::AdminRefusal;
 
-use super::POLL_INTERVAL;
+use super::{POLL_INTERVAL, list};
 use crate::commands::apply::standing::leaders;
 use crate::output::note;
 use crate::survey::Roster;
@@ -41,7 +41,14 @@ async fn tell(appointment: &Appointment, survivors: &Roster, site: &str) -> anyh
     loop {
         if let Some((leader, status)) = leaders(survivors.members_of(site)).await.pop() {
             ensure!(status.core.format >= Format::ELEVEN, "that needs {}. Instead, {BY_HAND}", Format::ELEVEN);
-            if !appointment.applies_to(&status.core.placement.admin_sites) {
+            let listed = &status.core.placement.admin_sites;
+            if !appointment.applies_to(listed) {
+                // Every run tells the sites in the same order, so this one has told none yet.
+                ensure!(
+                    listed.is_empty() || listed.contains(&appointment.heir),
+                    "an earlier run has made {} the admin site. Name that as the heir",
+                    list(listed.difference(&appointment.lost))
+                );
                 return Ok(());
             }
             if let Err(error) = leader.admin.appoint(survivors.cluster.id.as_deref(), appointment).await {
