@@ -262,6 +262,7 @@ mod tests {
             let change = ChangeId { number: 1, coordinator: self.first.site };
             let step = Step { change, serial, stage, after: Tick(0) };
             let adoption = Adoption {
+                unfilled: None,
                 step,
                 change: Some(self.change.clone()),
                 tables: vec![self.berths.table],

@@ -86,6 +86,9 @@ pub struct Adoption {
     /// False in logs of format 9 and before, where a gathering emptied the copies that were behind at [`Stage::Clear`].
     #[cbor(n(3), default)]
     pub keeps_old_copies: bool,
+    /// From format 11, at a site that has gone back to before a change: the copies whose fills it has lost. A reseed brings them.
+    #[n(9)]
+    pub unfilled: Option<Vec<(LayoutId, OwnerId)>>,
 }
 
 /// What a ping says of its sender's placement. All of it is committed there.

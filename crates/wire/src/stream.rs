@@ -263,6 +263,10 @@ pub struct ReseedChunk {
     /// From format 11. The holder logs the deletions that follow from it, and not the roll.
     #[n(9)]
     pub roll: Option<Box<Roll>>,
+    /// From format 11, for a holder that has gone back: the reseed has its whole copies under the placement of this number, with
+    /// the versions of former writers.
+    #[n(10)]
+    pub whole_under: Option<u32>,
 }
 
 /// All the rows that a writer has in a span at one position. It stands in for deletions that the writer has forgotten.
@@ -311,6 +315,9 @@ pub struct ReseedEnd {
     /// Of `through`, with no tenure.
     #[n(6)]
     pub stamp: Option<Stamp>,
+    /// After a [`Roll`]: the highest `_version` that a deletion has had in each fragment.
+    #[n(9)]
+    pub deleted: Option<Vec<(Fragment, u64)>>,
 }
 
 /// How many changes one sequence of one writer has made to a fragment up to some point, and where the last of them is.
@@ -477,9 +484,13 @@ impl Update {
     }
 
     fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
+        placement.is_committer(writer, self.position) && self.is_of_rows_of(writer, placement)
+    }
+
+    fn is_of_rows_of(&self, writer: SiteId, placement: &Placement) -> bool {
         let is_possible = |write: &Write| write.number <= COUNT_MAX && is_writable(&write.key, writer, placement);
         let is_staged = |it: &FragmentSummary| it.deleted <= COUNT_MAX && may_be_staged(it.fragment, writer, placement);
-        placement.is_committer(writer, self.position)
+        placement.has_committer(self.position)
             && self.writes.iter().all(is_possible)
             && self.staged().iter().all(is_staged)
     }
@@ -498,7 +509,13 @@ impl ReseedChunk {
                 && prepared.all(|span| is_writable(&span.start, writer, placement))
                 && promises.late.keys().all(|&fragment| may_be_late(fragment, writer, placement))
         };
-        self.items.iter().all(|item| item.is_from(writer, placement))
+        let may_carry = |item: &Item| match item {
+            Item::Update(update) if self.whole_under.is_some() => update.is_of_rows_of(writer, placement),
+            _ => item.is_from(writer, placement),
+        };
+        let mut deleted = self.end.iter().flat_map(|end| end.deleted.iter().flatten());
+        self.items.iter().all(may_carry)
+            && deleted.all(|&(fragment, number)| number <= COUNT_MAX && placement.may_write(writer, fragment))
             && self.roll.iter().map(|roll| &roll.span).all(|span| {
                 is_writable(&span.start, writer, placement)
                     && !span.is_empty()
@@ -579,11 +596,13 @@ mod tests {
                 (Position::MIN, vec![(Fragment::SCHEMA, Sequence::Early, FeedEnd { count, ..FeedEnd::default() })]);
             let chunk = ReseedChunk {
                 roll: None,
+                whole_under: None,
                 fences: None,
                 stream_id: StreamId(0),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: vec![Item::Update(Update::whole(position, writes))],
                 end: Some(ReseedEnd {
+                    deleted: None,
                     stamp: None,
                     through: StreamNumber(1),
                     position,

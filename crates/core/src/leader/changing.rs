@@ -14,7 +14,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Appointment, Format, Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
+use tidemark_base::{Appointment, Format, Fragment, LayoutId, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
@@ -124,6 +124,8 @@ impl Leader {
         else {
             return Ok(());
         };
+        let presumed = if step.stage == Stage::Settled && step.serial > 0 { &change.new } else { &change.old };
+        let skips_a_switch = self.context.base_plan.placement.spec().number < presumed.placement.number;
         let change = Some(change).filter(|_| self.context.step().is_none_or(|own| own.change != step.change));
         tracing::info!(
             change = step.change.number,
@@ -143,7 +145,9 @@ impl Leader {
             self.pending.record(Event::Schema(SchemaEvent::Demote(site)));
         }
         self.scheduler.replan(next.clone(), self.term, host.now, &mut self.pending);
-        let adoption = Adoption { step, change, tables: tables.into_iter().collect(), keeps_old_copies: true };
+        let unfilled = (skips_a_switch && self.format() >= Format::ELEVEN).then(|| self.copies_added_by(&next));
+        let adoption =
+            Adoption { step, change, unfilled, tables: tables.into_iter().collect(), keeps_old_copies: true };
         #[cfg(debug_assertions)]
         let adoption =
             Adoption { keeps_old_copies: !crate::Mistake::EmptyCopyBeforeGathering.is_planted(), ..adoption };
@@ -153,6 +157,15 @@ impl Leader {
         self.decider.replan(next.clone());
         (self.context, self.is_adopting) = (next, true);
         Ok(())
+    }
+
+    /// The copies of other sites' rows that this one can read under `next`, and cannot now.
+    fn copies_added_by(&self, next: &Context) -> Vec<(LayoutId, OwnerId)> {
+        let is_added = |&(layout, owner): &(LayoutId, OwnerId)| {
+            next.placement().writers(owner) != [next.site]
+                && self.context.holding(Fragment { table: TableId { layout, serial: 1 }, owner }).is_none()
+        };
+        next.placement().holdings(next.site).map(|(layout, owner, _)| (layout, owner)).filter(is_added).collect()
     }
 
     /// The step of the control log that this site has yet to take.

@@ -93,6 +93,7 @@ impl Leader {
             || self.must_drop(host, &chunk.items)
             || progress.chunk > 0 && self.has_no_room_for(writer, Carrier::Reseed(progress.base), &chunk.items)
             || self.lacks_schema(chunk.schema)
+            || chunk.whole_under > Some(self.context.base_plan.placement.spec().number)
         {
             return Ok(());
         }
@@ -115,10 +116,17 @@ impl Leader {
                 chunk.progress.chunk -= 1;
             }
         }
+        // The writer's stream has brought neither what others committed, nor what is older than the copy.
+        let new_copies = &self.pending.frontier.new_copies;
+        let was_streamed = |update: &Update| {
+            placement.is_committer(writer, update.position)
+                && !update.fragments().any(|fragment| new_copies.is_newer_than(update.position, fragment))
+        };
+        let has_had = |it: &Update| inbox.has_had(it.position) && (chunk.whole_under.is_none() || was_streamed(it));
         // A version that came before must not come again: a deletion that hid it may since have been collected.
         let unless_had = |item| match item {
-            Item::Update(Update { position, manifest, .. }) if inbox.has_had(position) => {
-                manifest.map(|manifest| Item::Discard { stage: manifest.stage, fragments: Vec::new() })
+            Item::Update(update) if has_had(&update) => {
+                update.manifest.map(|manifest| Item::Discard { stage: manifest.stage, fragments: Vec::new() })
             }
             item => Some(item),
         };

@@ -80,9 +80,15 @@ impl Course {
             spec.ids.owners.get(name) == Some(&site.0)
                 && spec.sites.iter().any(|(it, nodes)| it == name && usize::from(*nodes) == placement.nodes(site).len())
         };
+        // Only a site that has gone back to old disks can have no part in a change that others have settled.
+        let is_missed = |step: &Step, change: &Change| {
+            self.format >= Format::ELEVEN
+                && step.stage == Stage::Settled
+                && placement.spec().number < change.new.placement.number
+        };
         let mut due = self.steps.iter().filter(|(step, change)| {
             own < Some(*step)
-                && (step.serial == 0 || own.is_some_and(|it| it.change == step.change))
+                && (step.serial == 0 || own.is_some_and(|it| it.change == step.change) || is_missed(step, change))
                 && has_site(change)
         });
         // A removal takes the place of `Settled`, and so keeps the copies that the site was about to erase.

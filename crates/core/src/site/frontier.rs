@@ -364,6 +364,7 @@ impl Frontier {
             Event::Reseed { writer, chunk, is_marked, keeps_fill } => {
                 self.reseed(placement, *writer, chunk, (*is_marked, *keeps_fill), grants);
                 if let Some(end) = &chunk.end {
+                    self.note_deletions(end.deleted.as_deref().unwrap_or_default());
                     let new_copies = Arc::make_mut(&mut self.new_copies);
                     if !keeps_fill && placement.sources(self.site).contains(writer) {
                         new_copies.note_reseed(*writer, end.exact_from);
@@ -393,7 +394,7 @@ impl Frontier {
         next.spec().losses().for_each(|loss| self.keep_inheritance(next, loss));
         self.suspended.retain(|peer| next.has_site(*peer));
         self.is_changing = step.stage != Stage::Settled;
-        Arc::make_mut(&mut self.new_copies).adopt(next, adoption, site);
+        Arc::make_mut(&mut self.new_copies).adopt(next, adoption, site, self.early.tick);
         self.inboxes.adopt(next, step.stage, site);
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
@@ -598,7 +599,11 @@ impl Frontier {
         if !replacement.cleared.is_empty() {
             self.forget_fragments(|fragment| replacement.cleared.contains(&fragment));
         }
-        for &(fragment, number) in chunk.end.iter().flat_map(|end| &end.deleted) {
+        chunk.end.iter().for_each(|end| self.note_deletions(&end.deleted));
+    }
+
+    fn note_deletions(&mut self, deleted: &[(Fragment, u64)]) {
+        for &(fragment, number) in deleted {
             let highest = Arc::make_mut(&mut self.deleted).entry(fragment).or_default();
             *highest = number.max(*highest);
         }
@@ -724,7 +729,10 @@ mod tests {
             let spans = [Fragment { table, owner: old.owner_of(writer) }.span()].into();
             let mut frontier = Frontier::new(site, old.rank(site));
             frontier.inboxes.get_mut(writer).promises.prepared = Some(PreparedRows { position: Position::MIN, spans });
-            frontier.adopt(&next, &Adoption { step, change: None, tables: Vec::new(), keeps_old_copies: true });
+            frontier.adopt(
+                &next,
+                &Adoption { step, change: None, unfilled: None, tables: Vec::new(), keeps_old_copies: true },
+            );
             assert_eq!(frontier.inbox(writer).promises.prepared.is_some(), is_kept);
         }
     }
@@ -773,6 +781,7 @@ mod tests {
             frontier.advance(Tick(100), placement.rank(site));
             frontier.inboxes.get_mut(writer).promises.fences = Arc::new(fences);
             let end = ReseedEnd {
+                deleted: None,
                 stamp: None,
                 through: StreamNumber(1),
                 position: at(200),
@@ -783,6 +792,7 @@ mod tests {
             };
             let chunk = ReseedChunk {
                 roll: None,
+                whole_under: None,
                 stream_id: StreamId::new(Tick(1), 1),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: Vec::new(),

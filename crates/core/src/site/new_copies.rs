@@ -193,7 +193,7 @@ impl NewCopies {
         }
     }
 
-    pub(super) fn adopt(&mut self, next: &Placement, adoption: &Adoption, site: SiteId) {
+    pub(super) fn adopt(&mut self, next: &Placement, adoption: &Adoption, site: SiteId, clock: Tick) {
         let step = adoption.step;
         if matches!(step.stage, Stage::Announce | Stage::Clear | Stage::Settled) {
             let is_gathering = step.stage == Stage::Clear && next.sealed_sites().next().is_some();
@@ -205,6 +205,9 @@ impl NewCopies {
         }
         self.refill.iter_mut().for_each(|refill| refill.last_chunk = None);
         self.predecessor = next.predecessor_of(site);
+        for &copy in adoption.unfilled.iter().flatten() {
+            self.note_exact_from(copy, step.after.max(clock.next()));
+        }
         for owner in next.torn_owners() {
             self.torn_until.get_or_insert_default().insert(owner, step.after);
         }

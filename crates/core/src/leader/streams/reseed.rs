@@ -15,7 +15,7 @@
 //! A large update may be on its way at the base. If it has committed, the scan waits until it is installed. If not, its
 //! pieces so far are sent first, and the stream brings the rest.
 //!
-//! A holder that has lost records which it had confirmed is sent all that this site has ever written, and then a [`roll`].
+//! A holder that has lost records which it had confirmed is sent all that this site has ever written or inherited, and then a [`roll`].
 
 mod roll;
 mod scan;
@@ -29,7 +29,7 @@ use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, Roll, 
 
 use self::roll::RollCall;
 pub(in crate::leader) use self::roll::strike_off;
-pub(in crate::leader) use self::scan::{Scan, StepSize};
+pub(in crate::leader) use self::scan::{Scan, StepSize, Whose};
 pub(in crate::leader) use self::window::Window;
 use super::sender::Recent;
 use crate::context::Context;
@@ -62,6 +62,7 @@ struct Pass {
     uninstalled: Vec<Position>,
     scan: Scan,
     roll_call: Option<RollCall>,
+    whole_under: Option<u32>,
     /// The stream has been read up to here.
     followed: StreamNumber,
     /// How much of it has been read since the window last had room.
@@ -142,8 +143,12 @@ impl Pass {
             uninstalled: uninstalled
                 .filter(|position| context.placement().is_committer(context.site, *position))
                 .collect(),
-            scan: Scan::new(Some(context.site), since.unwrap_or(Position::MIN)),
+            scan: match since {
+                Some(since) => Scan::new(Whose::Own(context.site), since),
+                None => Scan::new(Whose::OwnAndInherited(context.site), Position::MIN),
+            },
             roll_call: since.is_none().then(RollCall::default),
+            whole_under: since.is_none().then(|| context.base_plan.placement.spec().number),
             followed: state.outbox.last,
             overflow_bytes: 0,
             gathered: Gathered::default(),
@@ -230,7 +235,9 @@ impl Pass {
                     self.close_chunk(state, None);
                 }
             }
+            let is_sent = |&(it, _): &(Fragment, u64)| is_held(it) && context.placement().may_write(context.site, it);
             let end = ReseedEnd {
+                deleted: self.roll_call.is_some().then(|| state.frontier.deletions().filter(is_sent).collect()),
                 through: self.followed,
                 stamp: state.outbox.stamp(context, self.followed, None),
                 position: state.frontier.present(),
@@ -265,7 +272,16 @@ impl Pass {
         let Gathered { items, fences, roll, bytes } = std::mem::take(&mut self.gathered);
         self.window.push(
             self.progress,
-            ReseedChunk { stream_id, progress: self.progress, items, end, fences, schema, roll },
+            ReseedChunk {
+                stream_id,
+                progress: self.progress,
+                items,
+                end,
+                fences,
+                schema,
+                roll,
+                whole_under: self.whole_under,
+            },
             bytes,
         );
         self.progress.chunk += 1;

@@ -29,7 +29,7 @@ use tidemark_wire::stream::{FeedEnd, Item, ReseedProgress, StreamNumber, Write};
 use super::missed::Missed;
 use crate::leader::contacts::Contacts;
 use crate::leader::host::Host;
-use crate::leader::streams::reseed::{Scan, StepSize, Window, carry_version};
+use crate::leader::streams::reseed::{Scan, StepSize, Whose, Window, carry_version};
 use crate::leader::streams::sender::Sender;
 use crate::replica::Replica;
 use crate::site::{Strand, read_pages_backward};
@@ -165,7 +165,7 @@ impl Pass {
             feeds: None,
             missed: Missed::default(),
             has_sent_all: false,
-            scan: Scan::new(None, Position::MIN),
+            scan: Scan::new(Whose::Everyones, Position::MIN),
             scanned_at: Moment(0),
             window: Window::default(),
             made_at: VecDeque::new(),

@@ -36,6 +36,13 @@ struct Peer {
     adopted: ChangeNumber,
     /// Until then, what was last sent to it may still be on its way.
     quiet_until: Moment,
+    /// How often in a row it has told of less than `adopted`.
+    denials: u32,
+}
+
+impl Peer {
+    /// A few may have been overtaken on their way. After more, it has gone back to old disks.
+    const DENIALS_MAX: u32 = 8;
 }
 
 impl CatchUp {
@@ -46,8 +53,9 @@ impl CatchUp {
 
     pub fn note(&mut self, site: SiteId, adopted: ChangeNumber) {
         let peer = self.peers.entry(site).or_default();
-        if adopted > peer.adopted {
-            *peer = Peer { adopted, quiet_until: Moment(0) };
+        peer.denials = if adopted < peer.adopted { peer.denials + 1 } else { 0 };
+        if adopted > peer.adopted || peer.denials > Peer::DENIALS_MAX {
+            *peer = Peer { adopted, ..Peer::default() };
         }
         if adopted != self.announced && !self.heard.contains(&site) {
             self.heard.push(site);
@@ -71,7 +79,7 @@ impl CatchUp {
             self.announced = committed.adopted;
         }
         for site in std::mem::take(&mut self.heard).into_iter().filter(|&site| context.placement().has_site(site)) {
-            let Peer { adopted, quiet_until } = self.peers[&site];
+            let Peer { adopted, quiet_until, .. } = self.peers[&site];
             if now >= quiet_until && adopted > committed.adopted {
                 self.keep_quiet(now, site);
                 messages.push((site, Content::Solicit(None)));

@@ -22,9 +22,32 @@ pub(in crate::leader) struct StepSize {
     pub bytes: usize,
 }
 
+/// Whose versions are wanted.
+#[derive(Clone, Copy)]
+pub(in crate::leader) enum Whose {
+    Everyones,
+    Own(SiteId),
+    /// Also those that former writers have left in the site's rows.
+    OwnAndInherited(SiteId),
+}
+
+impl Whose {
+    fn includes(self, placement: &Placement, fragment: Fragment, position: Position) -> bool {
+        let is_by = |site| placement.is_committer(site, position);
+        match self {
+            Self::Everyones => true,
+            Self::Own(site) => is_by(site),
+            Self::OwnAndInherited(site) => {
+                let is_own =
+                    !fragment.is_schema() && !placement.is_sealed(fragment) && placement.may_write(site, fragment);
+                is_by(site) || is_own && !placement.writers(fragment.owner).iter().copied().any(is_by)
+            }
+        }
+    }
+}
+
 pub(in crate::leader) struct Scan {
-    /// Whose versions are wanted, unless everyone's are.
-    committer: Option<SiteId>,
+    whose: Whose,
     since: Position,
     next: Next,
     /// How much the last step read.
@@ -44,7 +67,7 @@ struct Step<'a> {
     placement: &'a Placement,
     is_wanted: &'a dyn Fn(Fragment) -> bool,
     size: StepSize,
-    committer: Option<SiteId>,
+    whose: Whose,
     since: Position,
     horizon: Position,
     found: Vec<(Position, Write)>,
@@ -54,13 +77,8 @@ struct Step<'a> {
 
 impl Scan {
     /// It starts past the catalog, which travels in no stream.
-    pub fn new(committer: Option<SiteId>, since: Position) -> Self {
-        Self {
-            committer,
-            since,
-            read: StepSize { versions: 0, bytes: 0 },
-            next: Next::Rows(Fragment::NOTES.span().start),
-        }
+    pub fn new(whose: Whose, since: Position) -> Self {
+        Self { whose, since, read: StepSize { versions: 0, bytes: 0 }, next: Next::Rows(Fragment::NOTES.span().start) }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -81,7 +99,7 @@ impl Scan {
             placement,
             is_wanted,
             size,
-            committer: self.committer,
+            whose: self.whose,
             since: self.since,
             horizon,
             found: Vec::new(),
@@ -154,7 +172,7 @@ impl Step<'_> {
     fn take(&mut self, key: &[u8], version: Version) -> Option<Position> {
         self.count(key, &version);
         let Version { position, number, value } = version;
-        if self.committer.is_none_or(|site| self.placement.is_committer(site, position)) && position >= self.since {
+        if self.whose.includes(self.placement, Fragment::of(key), position) && position >= self.since {
             let operation = if value.is_some() { Operation::Update } else { Operation::Delete };
             let write = Write { key: Bytes::copy_from_slice(key), operation, number, value: value.unwrap_or_default() };
             self.found.push((position, write));
