@@ -15,7 +15,7 @@ A limit by the placement's number was given up too: the command learns that numb
 That one of two sites cannot go on alone without the operator's word has no fix: it cannot tell a cut link from a loss, and both would decide.
 
 **Cost.** One event in format 11, and one election at each survivor. Before format 11, or without `secrets.pub`, the files must still be edited, and the command says so.
-If the command is cut short after the appointment and never run again, the heir stays an admin site.
+If the command is cut short after the appointment and never run again, the heir stays an admin site, though [not for the schema](refused_retire_leaves_heir_appointed.md).
 
 **Test.** `tests/defects/takeover/only_admin_sites_loss_needs_restarts.py`. In `crates/tidemark/tests/lost_port.rs`: at rest and at each step of a change, and that a preview, a live site and a wrong token appoint nobody.
 The older test of the edited files no longer expects the refusal first.

@@ -4,7 +4,7 @@ Class: wrong
 Promise: P27, that a copy has a prefix of its owner's updates. CHANGELOG: lost updates of copies are sent again.
 Cause: nothing repeats a fill, and a reseed from the start scans only the versions that its writer committed (`Pass::new`).
 Right outcome: A's exact read gives all the rows.
-With `fill` the change adds A's copy. Otherwise C hands its rows over to B. `control` keeps A's newest disk.
+With `fill` the change adds A's copy. Otherwise C hands its rows over to B, which writes none if `quiet`. `control` keeps A's newest disk.
 """
 
 import shutil
@@ -18,7 +18,7 @@ from defaults import cluster, not_staged, tidemark, verdict
 SITES = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }\n"
 COPY = '[copies.slots]\nC = ["A"]\n'
 READ = "SET tidemark.max_lag = 0; SELECT n FROM slots WHERE port = 'C' ORDER BY n"
-is_fill = "fill" in sys.argv
+is_fill, is_quiet = "fill" in sys.argv, "quiet" in sys.argv
 
 with cluster(SITES + ("" if is_fill else COPY), "--memory", "256") as (folder, sites):
     disk = sites["A"]["nodes"][0]["data_dir"]
@@ -34,7 +34,7 @@ with cluster(SITES + ("" if is_fill else COPY), "--memory", "256") as (folder, s
         folder, *(["apply", f"{folder}/new.toml"] if is_fill else ["retire", "C", "--heir", "B", "--yes"])
     ).check_returncode()
     wanted = [(1,), (2,)]
-    if not is_fill:
+    if not (is_fill or is_quiet):
         patiently(sites["B"], "INSERT INTO slots VALUES ('C', 3) ON CONFLICT DO NOTHING", 90)
         wanted.append((3,))
     if patiently(sites["A"], READ, 90) != wanted:
@@ -45,7 +45,9 @@ with cluster(SITES + ("" if is_fill else COPY), "--memory", "256") as (folder, s
     if "control" not in sys.argv:
         shutil.rmtree(disk), shutil.move(f"{folder}/old", disk)
     fault(folder, "start", restarted)
-    patiently(sites["C" if is_fill else "B"], "INSERT INTO slots VALUES ('C', 4) ON CONFLICT DO NOTHING", 30)
+    if not is_quiet:
+        wanted.append((4,))
+        patiently(sites["C" if is_fill else "B"], "INSERT INTO slots VALUES ('C', 4) ON CONFLICT DO NOTHING", 30)
     seen = patiently(sites["A"], READ, 30)
     print(tidemark(folder, "status").stdout.split("\n\n")[0], tidemark(folder, "check").stdout, sep="\n")
-    verdict(seen != [*wanted, (4,)], f"an exact read at A gets {seen}, of {[*wanted, (4,)]}")
+    verdict(seen != wanted, f"an exact read at A gets {seen}, of {wanted}")

@@ -28,7 +28,9 @@ with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     first.wait(), os.kill(pid, signal.SIGCONT)
     if "C has not taken B" not in said:
         not_staged(f"it was not cut short between B and C: {said[-200:]!r}")
+    patiently(sites["C"], "INSERT INTO t VALUES ('C') ON CONFLICT DO NOTHING", 60)
     for heir in "BB" if "control" in sys.argv else "CBB":
         if not (done := tidemark(folder, "retire", "A", "--heir", heir, *FLAGS)).returncode:
             break
+        print(heir, done.stderr)
     verdict(done.returncode, f"the last retire has ended with {done.returncode}: {done.stderr[-230:]!r}")
