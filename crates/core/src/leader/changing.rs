@@ -18,7 +18,7 @@ use tidemark_base::{Appointment, Format, Fragment, LayoutId, Moment, OwnerId, Po
 use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
-use tidemark_wire::stream::ReseedProgress;
+use tidemark_wire::stream::{Notice, ReseedProgress};
 
 use super::control::change::fill::Fills;
 use super::control::change::readiness::Readiness;
@@ -153,10 +153,26 @@ impl Leader {
             Adoption { keeps_old_copies: !crate::Mistake::EmptyCopyBeforeGathering.is_planted(), ..adoption };
         self.pending.adopt(next.clone(), adoption);
         self.scheduler.restate_fences(&mut self.pending);
+        if step.stage == Stage::Settled && self.format() >= Format::ELEVEN {
+            self.mark_inheritance(&next);
+        }
         self.clocks.replan(next.clone(), host.now, &self.pending.frontier);
         self.decider.replan(next.clone());
         (self.context, self.is_adopting) = (next, true);
         Ok(())
+    }
+
+    /// A former writer cannot notice that a holder has lost its updates. So a site that may have inherited rows sends its holders an empty
+    /// record, which one that goes back to before the change then lacks.
+    fn mark_inheritance(&mut self, next: &Context) {
+        let (placement, site) = (next.placement(), next.site);
+        let inherited = placement
+            .holdings(site)
+            .filter(|&(_, owner, held)| held.is_writable() && owner != placement.owner_of(site));
+        let holders = BTreeSet::from_iter(inherited.flat_map(|(.., held)| held.audience.iter().copied()));
+        if !holders.is_empty() {
+            self.pending.give_notice(holders.into_iter().collect(), Notice::FeedEnds(Default::default()));
+        }
     }
 
     /// The copies of other sites' rows that this one can read under `next`, and cannot now.
