@@ -4,7 +4,7 @@ CI does not run these, and some had not been run since the default scope became 
 
 | check | what happened | now |
 | --- | --- | --- |
-| `copy_answers`, `replace_machines`, `disk_faults`, `power_loss` | Their own queries got a rightful `55T03`. The first does at `d253b174` too. | They name their owners, or their scope. |
+| `copy_answers`, `replace_machines`, `disk_faults`, `power_loss` | Their own queries got a rightful `55T03`. The first does at `d253b174` too. | They name their owners or their scope, or hold the copies. All but `power_loss` were run again, and pass. |
 | `carried_power` | Two requests that their lost port had never answered got `55T07` at the heir, as the manual says. | It accepts that only for an unanswered request that was first sent to the port in its last moments. An independent reader found the first version of that too wide, and the other changes as strict. |
 | `saved_positions_minio` | `minio` was not on the path. | Unchanged. In a folder, all 100 positions equalled the record. |
 | `woven_reseeded` | No reseed came about. | Unchanged. |
