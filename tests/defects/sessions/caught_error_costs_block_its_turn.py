@@ -21,7 +21,7 @@ def keep_writing():
 
 def tries(customer):
     connection, id = connect(sites["A"]), next(ids)
-    for count in range(1, 13):
+    for count in range(1, 13):  # noqa: B007
         sql(connection, "BEGIN"), sql(connection, "SAVEPOINT s")
         assert attempt(connection, f"INSERT INTO customers VALUES ('A', '{customer}', {id})") in (1, "23505")
         sql(connection, "ROLLBACK TO s"), sql(connection, "SELECT n FROM hot WHERE port = 'A'"), time.sleep(0.02)

@@ -34,7 +34,7 @@ def keep_writing():
 
 def tries(first, *rest):
     connection, id = connect(sites["A"]), next(ids)
-    for count in range(1, 9):
+    for count in range(1, 9):  # noqa: B007
         sql(connection, "BEGIN"), sql(connection, first.format(id=id)), time.sleep(0.04)
         if not any([isinstance(attempt(connection, it.format(id=id)), str) for it in (*rest, "COMMIT")]):
             break
