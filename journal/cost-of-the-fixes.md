@@ -28,6 +28,7 @@ That is by reading. `15dc0048` bears it out in single runs of a debug build on a
 | `orm`, with the wait waived by `late_tables` | 74 to 148 |
 
 Exact readers have since come to wait [about a link more](bugs/exact_reader_misses_write_behind_fast_clock.md).
+Behind a very slow link, [plain bookings wait too, or are refused](bugs/slow_uplink_stops_plain_bookings.md).
 In the same setting, the median of all `orm` bookings was then 179 ms, beside 143 and 173 before. That of `careful` was 9.6, beside 6.6. The crowding varied, so these show no more than the size.
 
 `53888c40`, with the second batch of fixes, was timed in the same way, by `bench dense --warmup 8 --seconds 12`. The replans' times were again not kept.

@@ -23,6 +23,7 @@ A reader of a near, quiet port waits less: 15 ms in `near_booking_waits_for_far_
 An older writer's pings give its time instead, at their usual pace.
 
 **Left.** The clocks still decide while the writer is silent or has just been, for the writes up to an assurance's floor if that is ahead of the present, and on a backedge whose writer has left the holder behind.
-Asking a silent writer would stop its partners' bookings at each failover, and all of them under `"carry"`, and both are promised to go on. None of these was reproduced. `max_lag = 0` also goes by the clocks (X17).
+Asking a silent writer would stop its partners' bookings at each failover, and all of them under `"carry"`, and both are promised to go on. The first shows [with a slow uplink](exact_reader_misses_write_of_silent_writer.md) and [at a handover](exact_reader_misses_write_at_handover.md). The other two were not reproduced. `max_lag = 0` [also goes by the clocks](max_lag_zero_misses_write_behind_fast_clock.md) (X17).
+The fix also [stops plain bookings behind a very slow link](slow_uplink_stops_plain_bookings.md).
 
 **Test.** The script of this name, and `an_exact_reader_allows_for_a_writer_whose_clock_is_ahead`, which also has a jump, and a link too slow for any assurance. Each case misses writes under the planted `TrustWallClocks`.

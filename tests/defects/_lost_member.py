@@ -6,7 +6,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from _limits import patiently
-from defaults import attempt, cluster, connect, not_staged, status
+from defaults import attempt, cluster, connect, failed, not_staged, status
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 600 }\n[groups]\nG = ["A", "B"]\n[settings]\norder = ["A", "B"]\n'
 ROWS = 8
@@ -18,7 +18,7 @@ def lost_during(write, *before):
     with cluster(CLUSTER, "--memory", "256") as (folder, sites), ThreadPoolExecutor(1) as pool:
         a, b, pid = sites["A"], connect(sites["B"]), sites["B"]["nodes"][0]["pid"]
         patiently(a, "CREATE TABLE items (o text, k int, v int, PRIMARY KEY (o, k))", 60)
-        for text in (f"INSERT INTO items SELECT 'G', k, 0 FROM generate_series(0, {ROWS}) k", *before):
+        for text in (f"INSERT INTO items SELECT 'G', k, 0 FROM generate_series(0, {ROWS + 1}) k", *before):
             patiently(a, text)
         for key in range(1, ROWS + 1):
             row = f"WHERE o = 'G' AND k = {key}"
@@ -34,3 +34,22 @@ def lost_during(write, *before):
                 yield a
                 return
         not_staged("no fence was left")
+
+
+def writes_after_loss_during(write, *before, limit=20):
+    """The versions or the errors of three inserts of other keys, and the answer to an update of another row."""
+    with lost_during(write, *before) as a:
+        inserts = [patiently(a, f"INSERT INTO items VALUES ('G', {k}) RETURNING _version", limit) for k in (100, 101, 102)]
+        update = patiently(a, f"UPDATE items SET v = 2 WHERE o = 'G' AND k = {ROWS + 1}")
+    return [it[0][0] if isinstance(it, list) else it for it in inserts], update
+
+
+def inserts_after_lost_deletion(*before, limit=20):
+    """Those inserts, after a DELETE. The update must commit, and so must all four if B is lost during an UPDATE instead."""
+    inserts, update = writes_after_loss_during("UPDATE items SET v = 1", *before)
+    if update != 1 or not all(isinstance(it, int) for it in inserts):
+        failed(f"after a loss during an UPDATE, inserts of other keys get {inserts}, and an update of another row {update}")
+    inserts, update = writes_after_loss_during("DELETE FROM items", *before, limit=limit)
+    if update != 1:
+        failed(f"after a loss during a DELETE, an update of another row gets {update}")
+    return inserts

@@ -3,13 +3,11 @@
 Class: promise
 Promise: a write waits for no port that it does not concern.
 Cause: a new row starts at version 1 unless that deletion has committed, and above it if it has. Only the lost member knows which.
-Right outcome: an insert of another key commits.
+Right outcome: inserts of other keys commit, as they do if the member is lost during an UPDATE.
 """
 
-from _limits import patiently
-from _lost_member import lost_during
+from _lost_member import inserts_after_lost_deletion
 from defaults import verdict
 
-with lost_during("DELETE FROM items") as a:
-    seen = patiently(a, "INSERT INTO items VALUES ('G', 100)", 5)
-verdict(seen != 1, f"an insert of another key gets {seen}")
+seen = inserts_after_lost_deletion(limit=5)
+verdict(not all(isinstance(it, int) for it in seen), f"inserts of other keys get {seen}")

@@ -1,0 +1,13 @@
+# Behind a very slow uplink, plain bookings wait or are refused
+
+**Found by** an independent attempt to break [the fix for exact readers](exact_reader_misses_write_behind_fast_clock.md). That fix caused it.
+
+**How it shows.** The clocks agree. With all that B sends 1.5 s late, a booking that reads `free > 0` of A's row takes 693 ms. At 3.2 s all get `55T02`. Before that fix both took 185 ms.
+
+**Cause.** An assurance counts from the ping that it echoes, so it has ended when it comes. With none, `must_ask` (`leader/commit/currency.rs`) has every booking ask over the slow link.
+
+**Open.** Two fixes were given up on paper.
+- Have such bookings go by the clocks again. B gets the same pings if it is A's link that is slow and A's clock is ahead by as much, and a booking could then miss a closing. That is worse than a refusal.
+- Date the assurance by A's monotonic clock, as measured before the link slowed. Rates may differ by 5%, so that is good for under 20 s, and a new leader has no such measure.
+
+**Test.** The script of this name, which is expected to fail.
