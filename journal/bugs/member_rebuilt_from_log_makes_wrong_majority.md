@@ -6,4 +6,11 @@
 
 **Cause.** Only a snapshot says whose copy it is. The leader sent its recent log entries from memory, where nothing checked them.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** Each entry in memory has a checksum, which is checked before it is sent (`consensus/src/log_window.rs`). One that fails is read from disk. If it is not yet committed and synced, or is wrong there too, the node ends.
+Marking a store that was replayed from empty as its leader's copy was given up on paper: a follower that only catches up gets the same entries.
+
+**Cost.** A CRC of each entry at each member, and one more each time that it is sent from that cache. It was not measured. No format changes.
+
+**Left.** An entry that is wrong before the leader appends it is wrong at all members. A follower that catches up with its disk intact, and the node's ending, were not run.
+
+**Test.** The script of this name.

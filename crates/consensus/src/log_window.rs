@@ -2,6 +2,8 @@
 //!
 //! An entry leaves memory only once it is committed and synced. So if one is found damaged on disk, some store holds its
 //! effects or soon will, and the cure is to trim the log past it. Until then no entry up to that one is read from disk.
+//!
+//! An entry that has changed in memory is never sent: its receiver would share the fault, and the two would outvote a sound member.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -27,9 +29,16 @@ pub(crate) struct LogWindow {
     outline: VecDeque<(Term, u64)>,
     /// The last entries. Those that Raft has not yet seen committed and synced are always here, so it never meets a
     /// disk error that it cannot bear.
-    tail: VecDeque<LogEntry>,
+    tail: VecDeque<Cached>,
+    /// The entries up to this one are committed and synced.
+    settled: LogIndex,
     /// Raft reads through a shared reference, and cannot be given these errors.
     faults: RefCell<Faults>,
+}
+
+struct Cached {
+    entry: LogEntry,
+    checksum: u32,
 }
 
 #[derive(Default)]
@@ -72,6 +81,7 @@ impl LogWindow {
             trimmed: state.trimmed.index,
             outline: [(state.trimmed.term, 0)].into(),
             tail: VecDeque::new(),
+            settled: LogIndex(0),
             faults: RefCell::default(),
         };
         while window.last() < state.last.index {
@@ -141,10 +151,10 @@ impl LogWindow {
         assert!(self.trimmed < first.id.index && first.id.index.0 <= self.last().0 + 1, "new entries join the log");
         debug_assert!(entries.is_sorted_by(|one, next| one.id.index.0 + 1 == next.id.index.0), "the log has no gap");
         self.outline.truncate((first.id.index.0 - self.trimmed.0) as usize);
-        while self.tail.pop_back_if(|entry| entry.id.index >= first.id.index).is_some() {}
+        while self.tail.pop_back_if(|it| it.entry.id.index >= first.id.index).is_some() {}
         for entry in entries {
             self.outline.push_back((entry.id.term, self.total_bytes() + ENTRY_OVERHEAD + entry.data.len() as u64));
-            self.tail.push_back(entry.clone());
+            self.tail.push_back(Cached { entry: entry.clone(), checksum: crc32fast::hash(&entry.data) });
         }
     }
 
@@ -160,14 +170,15 @@ impl LogWindow {
             return None;
         }
         self.outline.drain(..(through.0 - self.trimmed.0) as usize);
-        self.tail.drain(..self.tail.partition_point(|entry| entry.id.index <= through));
+        self.tail.drain(..self.tail.partition_point(|it| it.entry.id.index <= through));
         self.trimmed = through;
         Some(self.trimmed())
     }
 
     /// Lets entries up to `applied`, which are synced, leave memory.
     pub fn evict_through(&mut self, applied: LogIndex) {
-        while let Some(oldest) = self.tail.front().map(|entry| entry.id.index)
+        self.settled = applied;
+        while let Some(oldest) = self.tail.front().map(|it| it.entry.id.index)
             && oldest <= applied
             && self.bytes_after(LogIndex(oldest.0 - 1)) > self.tail_bytes
         {
@@ -178,7 +189,7 @@ impl LogWindow {
     /// The entries from just `after` one, which must not be before [`Self::evicted`], up to and including `through`.
     pub fn recent(&self, after: LogIndex, through: LogIndex) -> impl Iterator<Item = &LogEntry> {
         let first = (after.0 - self.evicted().0) as usize;
-        self.tail.iter().skip(first).take_while(move |entry| entry.id.index <= through)
+        self.tail.iter().skip(first).map(|it| &it.entry).take_while(move |entry| entry.id.index <= through)
     }
 
     /// Reads at least one entry from disk, from just `after` one up to `through` at most. `None` if that fails.
@@ -197,6 +208,23 @@ impl LogWindow {
             self.faults.borrow_mut().unreported = Some(error.clone());
         }
         read.ok()
+    }
+
+    /// The entry as it was appended, from disk if it has changed in memory. If no sound copy is left, the node must end.
+    fn intact(&self, cached: &Cached) -> Option<LogEntry> {
+        let is_intact = |entry: &LogEntry| crc32fast::hash(&entry.data) == cached.checksum;
+        if is_intact(&cached.entry) {
+            return Some(cached.entry.clone());
+        }
+        let index = cached.entry.id.index;
+        let reason = format!("entry {} of the log has changed in this node's memory", index.0);
+        tracing::error!("{reason}");
+        let read = (index <= self.settled).then(|| self.log.entries(index, LogIndex(index.0 + 1), usize::MAX));
+        let entry = read.and_then(|read| read.ok()?.pop()).filter(is_intact);
+        if entry.is_none() {
+            self.faults.borrow_mut().unreported = Some(DiskError::Failed(reason));
+        }
+        entry
     }
 
     /// Only the outline of a snapshot passes through Raft. The rows travel beside it.
@@ -237,7 +265,7 @@ impl raft::Storage for LogWindow {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low <= self.trimmed.0 {
             return Err(StorageError::Compacted.into());
@@ -251,9 +279,11 @@ impl raft::Storage for LogWindow {
         }
         let mut entries = Vec::new();
         let mut bytes = 0;
-        for entry in self.tail.range((low - tail_start) as usize..(high - tail_start) as usize) {
-            entries.push(wire::to_raft_entry(entry.clone()));
-            bytes += entry.data.len() + 16;
+        for cached in self.tail.range((low - tail_start) as usize..(high - tail_start) as usize) {
+            // Only the reads for another member may fail.
+            let entry = if context.can_async() { self.intact(cached) } else { Some(cached.entry.clone()) };
+            entries.push(wire::to_raft_entry(entry.ok_or(StorageError::LogTemporarilyUnavailable)?));
+            bytes += cached.entry.data.len() + 16;
             if bytes >= bytes_max {
                 break;
             }
