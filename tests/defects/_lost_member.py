@@ -9,7 +9,6 @@ from _limits import patiently
 from defaults import attempt, cluster, connect, failed, not_staged, status
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 600 }\n[groups]\nG = ["A", "B"]\n[settings]\norder = ["A", "B"]\n'
-ROWS = 8
 
 
 @contextlib.contextmanager
@@ -17,11 +16,11 @@ def lost_during(write, *before):
     """Yields site A, once B is dead and has left there the fence for its `write` to one row of `items`."""
     with cluster(CLUSTER, "--memory", "256") as (folder, sites), ThreadPoolExecutor(1) as pool:
         a, b, pid = sites["A"], connect(sites["B"]), sites["B"]["nodes"][0]["pid"]
-        patiently(a, "CREATE TABLE items (o text, k int, v int, PRIMARY KEY (o, k))", 60)
-        for text in (f"INSERT INTO items SELECT 'G', k, 0 FROM generate_series(0, {ROWS + 1}) k", *before):
-            patiently(a, text)
-        for key in range(1, ROWS + 1):
-            row = f"WHERE o = 'G' AND k = {key}"
+        row = "WHERE o = 'G' AND k = 1"
+        for _ in range(8):
+            patiently(a, "CREATE TABLE items (o text, k int, v int, PRIMARY KEY (o, k))", 60)
+            for text in ("INSERT INTO items SELECT 'G', k, 0 FROM generate_series(0, 2) k", *before):
+                patiently(a, text)
             sent = pool.submit(attempt, b, f"{write} {row}")
             while not sent.done() and not status(folder, "A")["nodes"][0]["fences"]:
                 pass
@@ -33,6 +32,8 @@ def lost_during(write, *before):
             if is_fenced:
                 yield a
                 return
+            # A deletion that has committed would change what the next one fences.
+            patiently(a, "DROP TABLE items", 60)
         not_staged("no fence was left")
 
 
@@ -40,7 +41,7 @@ def writes_after_loss_during(write, *before, limit=20):
     """The versions or the errors of three inserts of other keys, and the answer to an update of another row."""
     with lost_during(write, *before) as a:
         inserts = [patiently(a, f"INSERT INTO items VALUES ('G', {k}) RETURNING _version", limit) for k in (100, 101, 102)]
-        update = patiently(a, f"UPDATE items SET v = 2 WHERE o = 'G' AND k = {ROWS + 1}")
+        update = patiently(a, "UPDATE items SET v = 2 WHERE o = 'G' AND k = 2")
     return [it[0][0] if isinstance(it, list) else it for it in inserts], update
 
 
