@@ -9,6 +9,7 @@
 **Fix.** Once a page shows a NaN in a column, the backup reads that column through `tidemark.exact_text`. That writes `-NaN(0x7a2)`, which floats now accept as input.
 A plain NaN keeps its text. Storing only the plain NaN would have been less code, but would lose the bits at once, which PostgreSQL does not.
 
-**Cost.** That page is read twice. An earlier release refuses to restore such a value, and its nodes cannot show one to a backup.
+**Cost.** That page is read twice. An earlier release refuses such a value. At first a backup had it in format 10 too, and an independent test found that it
+did not restore after going back. So the bits are kept only from format 11 on.
 
-**Test.** `tests/defects/backups/backup_loses_bits_of_nan.py`.
+**Test.** `tests/defects/backups/backup_loses_bits_of_nan.py`, and `a_backup_spells_out_a_nan_only_once_no_node_can_go_back`.

@@ -15,8 +15,8 @@ bug](port_cannot_delete_own_parent_after_import.md) even for imports alone. A va
 page by page would miss a row whose key moves.
 
 **Cost.** A note can be written only in format 11. Until then a DELETE finds such children only if its site has a real copy of them. From then on it gets `55T03` while a
-note is missing: for about a second, since nodes survey beforehand, or for as long as a port is away. A child whose parent its site cannot find counts as a
-reference to every owner that the site does not hold. Each node reads the children once at each start, until the upgrade.
+note is missing: for about a second, since nodes survey beforehand, or for as long as a port is away. A parent that the child's site cannot find
+is [looked for by the others](survey_stops_third_ports_deletes.md). Each node reads the children once at each start, until the upgrade.
 
 **Test.** `tests/defects/sql/earlier_imported_key_lets_parent_go.py`, `tests/defects/sql/surveyed_key_stops_plain_deletes.py` and
 `tests/defects/backups/restore_keeps_hole_of_imported_key.py`.

@@ -168,7 +168,7 @@ pub enum Input {
     FailedCompilation,
     /// Tells every site what surveys have found, instead of a statement. Only the node itself makes such a call, from format 11 on.
     #[n(12)]
-    Findings(#[n(0)] Vec<(tidemark_sql::Survey, Vec<tidemark_base::OwnerId>)>),
+    Findings(#[n(0)] Vec<(tidemark_sql::Survey, tidemark_sql::SurveyFinding)>),
     /// Likewise, tells every site of this one's counters of sequences.
     #[n(13)]
     Counters,

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Format, OwnerId};
+use tidemark_base::Format;
 use tidemark_executor::{Call, Input, Program, Statement};
-use tidemark_sql::Survey;
+use tidemark_sql::{Survey, SurveyFinding};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -36,7 +36,7 @@ pub async fn survey_foreign_keys(backend: Arc<dyn Backend>) {
 }
 
 /// It takes one snapshot, so that no row can move past it, and a thread of its own, so that it holds up no stop of the node.
-async fn make(backend: Arc<dyn Backend>, survey: Survey) -> Option<Vec<OwnerId>> {
+async fn make(backend: Arc<dyn Backend>, survey: Survey) -> Option<SurveyFinding> {
     let (sender, receiver) = oneshot::channel();
     let read = move || sender.send(backend.read_newest(|access| survey.make(access)));
     std::thread::Builder::new().name("survey".into()).spawn(read).ok()?;

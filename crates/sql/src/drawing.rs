@@ -32,7 +32,7 @@ pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
 pub use self::last_values::LastValues;
 pub use self::later::LaterDraws;
-pub(crate) use self::told::others_counters;
+pub(crate) use self::told::furthest_elsewhere;
 pub use self::told::{tell_counters, untold_counters};
 use crate::activity::{Errand, ErrandsDone};
 use crate::advisory::LockCall;

@@ -30,7 +30,7 @@ pub struct FeedCursor {
 /// One owner's feed of one table, until the table is truncated, its keys are spelt otherwise, or a site that could write those rows is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct History {
-    /// None if it began before format 11, or with a restore of a continuous backup.
+    /// When it began, or took another's name. None if it began before format 11, or with a restore of a continuous backup.
     pub start: Option<HistoryStart>,
     digest: u64,
 }
@@ -40,14 +40,21 @@ impl History {
         let floor = table.floor(fragment, placement);
         let plain = Self::digest((table.made_by, table.rows_since, table.oid_serial(), fragment.owner.0, floor));
         // One that began in format 11 has always spelt its keys as their rows.
-        if table.history_start.is_some() {
-            return Self { start: table.history_start, digest: plain >> (64 - DIGEST_BITS) };
+        if let Some(start) = table.history_start {
+            let digest = digest_of(&encoding::encode(&(plain, start))) >> (64 - DIGEST_BITS);
+            let serial = start.serial.max(table.took_place_at.unwrap_or(0));
+            return Self { start: Some(HistoryStart { serial, ..start }), digest };
         }
         let spelt = spelling::is_kept_in(table, || format).then_some((0, 0));
         let digest = padded_keys(table, format)
             .chain(spelt)
             .fold(plain, |digest, (at, width)| digest_of(&encoding::encode(&(digest, at as u64, width))));
         Self { start: None, digest }
+    }
+
+    /// A rename can move the start, and yet keeps the history.
+    pub fn is_same(self, other: Self) -> bool {
+        self.digest == other.digest && self.start.map(|it| it.cluster) == other.start.map(|it| it.cluster)
     }
 
     fn digest(parts: (Option<u64>, Option<i64>, u32, u16, u64)) -> u64 {

@@ -67,7 +67,7 @@ pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use run::take_changed_rows;
 pub use sampling::Guesses;
 pub use spool::Spool;
-pub use survey::Survey;
+pub use survey::{Finding as SurveyFinding, Survey};
 pub use syntax::request_id::request_id_in;
 pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, split, split_paying};
 pub use system::DATABASE_NAME;

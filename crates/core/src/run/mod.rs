@@ -192,6 +192,7 @@ impl<'a> Run<'a> {
                 placement: view.context.placement(),
                 store: &*view.store,
                 schema: &frontier.schema,
+                unawaited_notes: &frontier.unawaited_notes,
                 overlay,
                 large_updates: &view.large_updates,
                 tuning: &view.context.tuning,

@@ -12,6 +12,7 @@ use tidemark_base::{Direction, Fragment, Placement, Position, Span};
 use super::Overlay;
 use crate::large_update::LargeUpdate;
 use crate::memory::{newest, range};
+use crate::site::unawaited_notes::UnawaitedNotes;
 use crate::{DiskError, Store, Tuning, Version};
 
 /// A scan that begins with this many deletions tells the store.
@@ -21,6 +22,8 @@ pub(super) struct Rows<'a> {
     pub placement: &'a Placement,
     pub store: &'a dyn Store,
     pub schema: &'a BTreeMap<Bytes, Vec<Version>>,
+    /// No scan finds them.
+    pub unawaited_notes: &'a UnawaitedNotes,
     pub overlay: Option<&'a Overlay>,
     /// Those of the view. The overlay has the later ones.
     pub large_updates: &'a [Arc<LargeUpdate>],
@@ -45,7 +48,8 @@ impl Rows<'_> {
     pub fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
         let fragment = Fragment::of(key);
         if fragment.is_schema() {
-            return Ok(self.schema.get(key).and_then(|versions| newest(versions, at)));
+            let versions = self.schema.get(key).or_else(|| self.unawaited_notes.get(key));
+            return Ok(versions.and_then(|versions| newest(versions, at)));
         }
         let found = match self.overlay.and_then(|overlay| overlay.get(key, at)) {
             None if self.is_bulk => self.store.get_once(key, at)?,

@@ -3,8 +3,9 @@
 //! This is all that the read rule needs, and [`Frontier::limit`] applies it. Every member has one for the
 //! committed log; the leader has a second that runs ahead, through the entries that it has proposed.
 
+mod schema_rows;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,8 +28,9 @@ use super::new_copies::NewCopies;
 use super::notices::{Holder, take_grant, take_own_notice};
 use super::placing::{is_emptied, is_purged, starts_joining};
 use super::schema::SchemaState;
+use super::unawaited_notes::{UnawaitedNotes, Versions};
+use crate::Refusal;
 use crate::rules::{Obstacle, Read, prepared_obstacle, read_rule};
-use crate::{DiskError, Refusal, Retention, Store, Version};
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct Frontier {
@@ -71,7 +73,9 @@ pub(crate) struct Frontier {
     pub asked: Option<AskedFences>,
     /// The versions of every row of the schema that a read may need, oldest first. The store has them all.
     #[cbor(skip)]
-    pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
+    pub schema: Versions,
+    #[cbor(skip)]
+    pub unawaited_notes: UnawaitedNotes,
     /// The position of the newest of those versions.
     #[cbor(skip)]
     pub newest_schema_change: Position,
@@ -113,6 +117,7 @@ impl Frontier {
             deleted: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
+            unawaited_notes: UnawaitedNotes::default(),
             newest_schema_change: Position::MIN,
         }
     }
@@ -451,44 +456,6 @@ impl Frontier {
         placement.homes_written_by(site).any(|home| self.schema.contains_key(&Fragment::home_marker(home)))
     }
 
-    pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
-        // They may be kept for good, and may be slices of a whole log entry.
-        let (key, value) = (Bytes::copy_from_slice(&key), version.value.as_deref().map(Bytes::copy_from_slice));
-        let version = Version { value, ..version };
-        self.newest_schema_change = self.newest_schema_change.max(version.position);
-        let versions = Arc::make_mut(&mut self.schema).entry(key).or_default();
-        if let Err(place) = versions.binary_search_by_key(&version.position, |other| other.position) {
-            versions.insert(place, version);
-        }
-    }
-
-    /// Forgets the versions of the schema that no read can see.
-    pub fn forget_old_schema(&mut self, retention: &Retention) {
-        let is_hidden = |pair: &[Version]| retention.is_hidden(pair[0].position, pair[1].position);
-        let has_hidden = |key: &[u8], all: &[Version]| all.windows(2).any(is_hidden) && !is_kept_for_good(key);
-        if !self.schema.iter().any(|(key, versions)| has_hidden(key, versions)) {
-            return;
-        }
-        for (_, versions) in Arc::make_mut(&mut self.schema).iter_mut().filter(|(key, all)| has_hidden(key, all)) {
-            let kept = versions.windows(2).filter(|pair| !is_hidden(pair)).map(|pair| &pair[0]);
-            *versions = kept.chain(versions.last()).cloned().collect();
-        }
-    }
-
-    /// Reads back the versions of the schema that a read may need.
-    pub fn load_schema(&mut self, store: &dyn Store, retention: &Retention) -> Result<(), DiskError> {
-        let all = Span { start: Fragment::SCHEMA.span().start, end: Fragment::NOTES.span().end };
-        let mut newer = (Bytes::new(), Position::MAX);
-        store.versions(&all, &mut |key, version| {
-            let is_hidden = newer.0 == key && retention.is_hidden(version.position, newer.1) && !is_kept_for_good(key);
-            newer = (Bytes::copy_from_slice(key), version.position);
-            if !is_hidden {
-                self.add_schema_version(newer.0.clone(), version);
-            }
-            ControlFlow::Continue(())
-        })
-    }
-
     pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool) {
         Arc::make_mut(&mut self.deleted).retain(|&fragment, _| !is_gone(fragment));
     }
@@ -690,11 +657,6 @@ impl Limit {
         let owner = (!self.fragment.is_catalog()).then_some(self.fragment.owner);
         Refusal::Behind { owner, site: self.writer, lag: time.since(self.through.tick) }
     }
-}
-
-/// A table is dropped from the first version of its row on.
-fn is_kept_for_good(key: &[u8]) -> bool {
-    Fragment::of(key) == Fragment::DROPPED
 }
 
 #[cfg(test)]

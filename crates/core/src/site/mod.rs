@@ -21,6 +21,7 @@ mod schema;
 mod shelf;
 mod stages;
 mod tails;
+pub(crate) mod unawaited_notes;
 mod witnessing;
 
 use std::collections::BTreeSet;

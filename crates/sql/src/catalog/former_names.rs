@@ -21,8 +21,8 @@ impl Catalog<'_> {
         self.put_former_name(&table.name, table)
     }
 
-    /// For a table that has just been made or renamed. The caller must write it.
-    pub fn note_name_taken(&mut self, table: &mut Table) -> Result<(), Stop> {
+    /// For a table that has just been made or renamed. The caller must write it. Returns whether the name was another's.
+    pub fn note_name_taken(&mut self, table: &mut Table) -> Result<bool, Stop> {
         let is_restored = self.restored_at()?.is_some();
         if self.is_restoring && !is_restored {
             self.put_former_name(EVERY_NAME, table)?;
@@ -30,7 +30,7 @@ impl Catalog<'_> {
         let former = self.access.get(&key(FORMER_NAME, &table.name))?;
         let was_anothers = former.is_some_and(|row| row.value != encoding::encode(&table.oid_serial()));
         table.follows_other_feed |= self.is_restoring || is_restored || was_anothers;
-        Ok(())
+        Ok(was_anothers)
     }
 
     pub(super) fn restored_at(&mut self) -> Result<Option<Position>, Stop> {

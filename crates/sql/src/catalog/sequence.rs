@@ -103,6 +103,9 @@ pub struct Series {
 type Rising = (i128, i128);
 
 impl Sequence {
+    /// Among the [`Self::restored_counters`], it stands for all the sites that the restored cluster lacks.
+    pub const FORMER_SITES: SiteId = SiteId(u16::MAX);
+
     /// Divides all its values anew, from `self.floor` on, with `site` first.
     pub fn divide_anew(&mut self, site: SiteId, placement: &Placement) {
         let (lowest, floor) = (self.bounds().0, self.after(self.floor));
@@ -193,6 +196,7 @@ impl Sequence {
     }
 
     pub fn restore_counter(&mut self, site: SiteId, counter: Counter) {
+        self.restored_counters.retain(|(other, _)| *other != site);
         self.restored_counters.push((site, counter));
     }
 
@@ -277,6 +281,32 @@ impl Sequence {
     /// Whether the value that would follow `counter` comes before the one that would follow `other`.
     pub fn is_behind(&self, counter: Counter, other: Counter) -> bool {
         self.after(counter) < self.after(other)
+    }
+
+    pub fn furthest(&self, counters: impl IntoIterator<Item = Counter>) -> Option<Counter> {
+        counters.into_iter().reduce(|last, next| if self.is_behind(last, next) { next } else { last })
+    }
+
+    /// How far a site with this `counter` has got among the values that are left since a bound was narrowed. None if it has none.
+    pub fn reached_within_bounds(&self, site: SiteId, counter: Counter) -> Option<Counter> {
+        let highest = self.bounds().1;
+        if self.rising(counter.value) <= highest {
+            return Some(counter);
+        }
+        let last = if site == Self::FORMER_SITES {
+            // What they have drawn is in no block.
+            let mut ranges = self.blocks.iter().chain(&self.reserves).map(|&(_, block)| self.range(block));
+            ranges.all(|(first, last)| !(first..=last).contains(&highest)).then(|| self.real(highest))
+        } else {
+            self.undrawn(site, Some(self.floor)).last().map(|block| block.last)
+        };
+        last.map(|value| Counter { value, is_called: true })
+    }
+
+    /// The nearest that `setval` takes.
+    pub fn held_to_bounds(&self, counter: Counter) -> Counter {
+        let value = counter.value.clamp(self.min, self.max);
+        if value == counter.value { counter } else { Counter { value, is_called: self.is_past(counter.value, value) } }
     }
 
     /// Whether the value that would follow `counter` has never been divided, since a bound has been moved to admit it.

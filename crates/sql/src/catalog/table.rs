@@ -101,6 +101,9 @@ pub struct Table {
     /// From format 11 on.
     #[n(29)]
     pub history_start: Option<super::HistoryStart>,
+    /// The serial that was taken when it was last renamed into another table's place, if it had a `history_start`.
+    #[n(36)]
+    pub took_place_at: Option<u32>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -217,6 +220,7 @@ impl Table {
             earlier_floors: None,
             made_by: None,
             history_start: None,
+            took_place_at: None,
             follows_other_feed: false,
         }
     }

@@ -121,7 +121,9 @@ fn table(old: &str, new: &str, catalog: &mut Catalog) -> Result<Vec<String>> {
     catalog.free_key_name(&table)?;
     catalog.note_name_left(&table)?;
     new.clone_into(&mut table.name);
-    catalog.note_name_taken(&mut table)?;
+    if catalog.note_name_taken(&mut table)? && table.history_start.is_some() {
+        table.took_place_at = Some(catalog.new_table_id(new)?.serial);
+    }
     if let Some(key) = table.stored_key_name().filter(|_| split_name(old).0 != split_name(new).0)
         && catalog.is_taken(&key)?
     {

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, Placement, Position, SiteId, TableId, encoding};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, TableId, encoding};
 
 use super::{Stored, called};
 use crate::catalog::{Sequence, unreadable};
@@ -63,6 +63,11 @@ impl LaterDraws {
         }
     }
 
+    fn stored(&self, counter: Fragment) -> Checked<Stored> {
+        let restored = self.restored.get(&counter).and_then(Option::as_deref).map(encoding::decode);
+        Ok(restored.transpose().map_err(|_| unreadable())?.unwrap_or_default())
+    }
+
     fn floor_at(&self, counters: TableId, position: Position) -> Option<i64> {
         Some(*self.floors.get(&counters)?.range(..=position).next_back()?.1)
     }
@@ -76,6 +81,13 @@ impl LaterDraws {
             if let Some((_, later)) = self.definitions.get(&sequence.counters) {
                 (sequence.blocks, sequence.reserves) = (later.blocks.clone(), later.reserves.clone());
                 sequence.divided_through = later.divided_through;
+            }
+            // A retired site cannot tell the others of its counter again.
+            for site in placement.owners().map(|owner| SiteId(owner.0)).filter(|&site| placement.is_retired(site)) {
+                let stored = self.stored(Fragment { table: sequence.counters, owner: OwnerId(site.0) })?;
+                if let Some(counter) = stored.counter_for(&sequence) {
+                    sequence.restore_counter(site, counter);
+                }
             }
             let mut furthest = BTreeMap::new();
             for (run, (began, values)) in self.runs.iter().filter(|(it, _)| it.counter.table == sequence.counters) {
@@ -93,8 +105,7 @@ impl LaterDraws {
             }
             for (fragment, value) in furthest {
                 let (site, drawn) = (SiteId(fragment.owner.0), called(value.clamp(sequence.min, sequence.max)));
-                let restored = self.restored.get(&fragment).and_then(Option::as_deref).map(encoding::decode);
-                let mut stored: Stored = restored.transpose().map_err(|_| unreadable())?.unwrap_or_default();
+                let mut stored = self.stored(fragment)?;
                 let counter = stored.counter_for(&sequence).or(sequence.restored_counter(site));
                 if counter.is_some_and(|it| !sequence.is_behind(it, drawn)) {
                     continue;
@@ -104,7 +115,6 @@ impl LaterDraws {
                     moved.insert(fragment.key(&[0]), encoding::encode(&stored).into());
                 } else {
                     // It joined later, and the next site to join gets its id and its blocks.
-                    sequence.restored_counters.retain(|(other, _)| *other != site);
                     sequence.restore_counter(site, drawn);
                 }
             }

@@ -13,13 +13,19 @@ use crate::error::Result;
 /// A note is ahead by this part of what the site has drawn from its block, or of what is left there if that is less.
 const PARTS_AHEAD: u64 = 8;
 
-/// How far the other sites may have got, also those that have left.
-pub(crate) fn others_counters(sequence: &Sequence, access: &mut dyn Access) -> Result<Vec<Counter>> {
+/// How far those of the other sites that are `wanted` may have got, also those that have left.
+pub(crate) fn furthest_elsewhere(
+    sequence: &Sequence,
+    wanted: impl Fn(SiteId) -> bool,
+    access: &mut dyn Access,
+) -> Result<Option<Counter>> {
     let (here, mut counters) = (access.site(), Vec::new());
-    for site in (0..access.placement().spec().ids.next_site().0).map(SiteId).filter(|&site| site != here) {
-        counters.extend(told(sequence, site, access)?.or(sequence.restored_counter(site)));
+    let sites = (0..access.placement().spec().ids.next_site().0).map(SiteId).chain([Sequence::FORMER_SITES]);
+    for site in sites.filter(|&site| site != here && wanted(site)) {
+        let counter = told(sequence, site, access)?.or(sequence.restored_counter(site));
+        counters.extend(counter.and_then(|it| sequence.reached_within_bounds(site, it)));
     }
-    Ok(counters)
+    Ok(sequence.furthest(counters))
 }
 
 /// Follows a reservation, in its transaction. So the note is ahead of the rows that get those values, in this site's stream.

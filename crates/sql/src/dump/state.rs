@@ -15,7 +15,7 @@
 //! - `id column`, `id sequence`: of a table that accepts ids, and whose owner is outside its key.
 //! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
-//! - `counter`: a sequence, and in JSON its floor and this site's counter and whole blocks.
+//! - `counter`: a sequence, and in JSON its floor, this site's counter and whole blocks, and how far former sites have got.
 
 use ring::digest;
 use tidemark_base::{Access, Direction, Formats, Fragment};
@@ -121,13 +121,17 @@ fn add_copies(table: &str, rows: Fragment, access: &dyn Access, mut add: impl Fn
 fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<String> {
     let shown = |Counter { value, is_called }| format!("[{value}, {is_called}]");
     let counter = drawing::furthest_counter(sequence, access)?;
+    let placement = access.placement();
+    let working = Vec::from_iter(placement.sites().filter(|&site| !placement.is_retired(site)));
+    let former = drawing::furthest_elsewhere(sequence, |site| !working.contains(&site), access)?;
     let blocks =
         sequence.blocks_of(access.site()).into_iter().map(|block| format!("[{}, {}]", block.first, block.last));
     Ok(format!(
-        r#"{{"floor": {}, "counter": {}, "blocks": [{}]}}"#,
+        r#"{{"floor": {}, "counter": {}, "blocks": [{}]{}}}"#,
         shown(sequence.floor),
         counter.map_or("null".to_owned(), shown),
-        Vec::from_iter(blocks).join(", ")
+        Vec::from_iter(blocks).join(", "),
+        former.map_or(String::new(), |it| format!(r#", "former": {}"#, shown(it)))
     ))
 }
 

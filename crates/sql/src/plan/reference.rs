@@ -167,13 +167,13 @@ impl Reference {
             return Ok(Some(true));
         }
         let Some(survey) = Survey::of(self, owner, access.placement()) else { return Ok(Some(false)) };
-        Ok(survey.finding(access)?.map(|found| found.contains(&parent_owner)))
+        survey.refers_to(parent_owner, access)
     }
 
     fn unsurveyed(&self, owner: OwnerId, access: &dyn Access) -> SqlError {
         let name = access.placement().owner_name(owner);
         self.not_held(&self.child, owner, access).with_hint(format!(
-            "The key is from before the upgrade, and {name} has yet to say whose rows its own refer to. Try again soon."
+            "The key is from before the upgrade, and the sites have yet to say whose rows those of {name} refer to. Try again soon."
         ))
     }
 

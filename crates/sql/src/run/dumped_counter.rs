@@ -40,7 +40,7 @@ impl Machine<'_> {
             among = sites.filter_map(|site| sequence.undrawn(site, None).first().copied()).collect();
         }
         let mut reached = Vec::from_iter(sequence.floor.is_called.then_some(sequence.floor));
-        reached.extend(crate::drawing::others_counters(sequence, self.access)?);
+        reached.extend(crate::drawing::furthest_elsewhere(sequence, |_| true, self.access)?);
         // A row that only this site writes got its default here, unless it has come from a site that has retired, or by way of a group.
         let placement = self.access.placement();
         let (own_rows, others_rows): (Vec<_>, Vec<_>) =
@@ -61,7 +61,8 @@ impl Machine<'_> {
                 reached.extend(value.map(|value| Counter { value, is_called: true }));
             }
         }
-        Ok(reached.into_iter().fold(own, |last, next| if sequence.is_behind(last, next) { next } else { last }))
+        let furthest = sequence.furthest(sequence.reached_within_bounds(here, own).into_iter().chain(reached));
+        Ok(sequence.held_to_bounds(furthest.unwrap_or(sequence.floor)))
     }
 
     fn over_dumped_rows(

@@ -81,7 +81,7 @@ impl<'run> Machine<'run> {
             };
         };
         if let Place::Cursor(cursor) = place
-            && cursor.history != feed.history
+            && !cursor.history.is_same(feed.history)
         {
             return self.check_may_be_later(cursor, &feed);
         }

@@ -29,6 +29,10 @@ impl<'run> Machine<'run> {
         let sequence = match intrinsic.operation {
             Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
+            // The release before must be able to restore a backup for as long as a node can go back to it.
+            Operation::ExactText if self.access.format() < tidemark_base::Format::ELEVEN => {
+                return self.made(values[0].to_string().into());
+            }
             Operation::ExactText => return self.made(tidemark_value::wire::exact_text(&values[0]).into()),
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
             Operation::Lock(call) => {
@@ -186,7 +190,7 @@ impl<'run> Machine<'run> {
         Ok(value.into())
     }
 
-    /// Among the `counters`, the one without a site is the floor.
+    /// Among the `counters`, the last without a site is the floor. Any before it are of sites that this cluster lacks.
     fn restore_sequence(
         &mut self,
         mut sequence: Sequence,
@@ -202,18 +206,23 @@ impl<'run> Machine<'run> {
             undrawn.push((site.as_str().and_then(|name| placement.site_named(name)), Block { first, last }));
         }
         sequence.restore(&undrawn, divided_through, placement);
+        let mut siteless = Vec::new();
         for ((site, value), is_called) in counter_sites.iter().zip(values).zip(are_called) {
             let counter = value.as_int().zip(is_called.as_bool());
             let (value, is_called) =
                 counter.ok_or_else(|| SqlError::invalid_parameter("a counter must have a value"))?;
             match site.as_str().map(|name| placement.site_named(name)) {
-                None => sequence.floor = Counter { value, is_called },
+                None => siteless.push(Counter { value, is_called }),
                 Some(Some(site)) => sequence.restore_counter(site, Counter { value, is_called }),
                 Some(None) => return Err(SqlError::invalid_parameter("a counter must be that of a site").into()),
             }
         }
-        if !counter_sites.iter().any(Value::is_null) {
-            sequence.restore_drawn_values();
+        match siteless.pop() {
+            Some(floor) => sequence.floor = floor,
+            None => sequence.restore_drawn_values(),
+        }
+        if let Some(counter) = sequence.furthest(siteless) {
+            sequence.restore_counter(Sequence::FORMER_SITES, counter);
         }
         self.spend(64 * sequence.blocks.len())?;
         Catalog::new(self.access).put_sequence(sequence)?;

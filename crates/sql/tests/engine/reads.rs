@@ -229,3 +229,12 @@ fn a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise() {
         }
     }
 }
+
+#[test]
+fn a_backup_spells_out_a_nan_only_once_no_node_can_go_back() {
+    let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY)");
+    for (format, text) in [(10, "NaN"), (11, "NaN(0x7a2)")] {
+        database.memory.format = tidemark_base::Format(format);
+        assert_eq!(database.answer("SELECT tidemark.exact_text('NaN(0x7a2)'::float8)"), text);
+    }
+}

@@ -80,6 +80,9 @@ struct Counters {
     counter: Option<(i64, bool)>,
     /// The first and the last value of each, drawn or not.
     blocks: Vec<(i64, i64)>,
+    /// The furthest that it knew of the sites that had left.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    former: Option<(i64, bool)>,
 }
 
 /// One site's rows of `tidemark.schema_state`.
@@ -249,6 +252,10 @@ impl Manifest {
     pub fn sequence_state(&self, name: &str, has_site: impl Fn(&str) -> bool) -> String {
         let whole = self.counters.get(name);
         let (mut blocks, mut counters) = (Vec::new(), Vec::new());
+        for (site, state) in whole.into_iter().flatten() {
+            let former = state.former.into_iter().chain(state.counter.filter(|_| !has_site(site)));
+            counters.extend(former.map(|counter| (None, counter)));
+        }
         counters.extend(whole.and_then(|sites| sites.values().next()).map(|any| (None, any.floor)));
         for (site, state) in whole.into_iter().flatten().filter(|(site, _)| has_site(site)) {
             blocks.extend(state.blocks.iter().map(|&(first, last)| (Some(site), first, last)));
