@@ -117,7 +117,12 @@ impl Fragment {
 
     /// Stands for the rows of `owner` in the tables that have no copies, which only its writers hold.
     pub fn private(owner: OwnerId) -> Self {
-        Self { table: TableId { layout: LayoutId::PRIVATE, serial: 0 }, owner }
+        Self::any_of((LayoutId::PRIVATE, owner))
+    }
+
+    /// Stands for all the fragments with that layout and owner.
+    pub fn any_of((layout, owner): (LayoutId, OwnerId)) -> Self {
+        Self { table: TableId { layout, serial: 0 }, owner }
     }
 
     /// A key of the catalog that says that this site is, or has been, the home of a table in [`LayoutId::HOME`].

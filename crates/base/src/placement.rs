@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bequests::Bequest;
 pub use self::changing::Stage;
-pub use self::cuts::{Cut, LastUpdates};
+pub use self::cuts::{Cut, Gathering, LastUpdates};
 pub use self::lineage::Lineage;
 pub use self::losing::{Heirs, Remains, Survivor};
 pub use self::retiring::{Copies, EarlierTenures, Loss, StreamEnd, Withheld};

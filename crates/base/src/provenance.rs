@@ -33,9 +33,17 @@ pub enum Doubt {
     /// The id has since been restored into another cluster, which has neither the cuts nor the receipts.
     #[n(1)]
     ForGood,
+    /// Some of its rows have yet to be loaded from the backup that the id came from.
+    #[n(2)]
+    UntilLoaded,
 }
 
 impl Provenance {
+    /// Whether the loading of a backup has yet to say what has become of its writes.
+    pub fn is_unsettled(&self) -> bool {
+        matches!(self.doubt, None | Some(Doubt::UntilLoaded))
+    }
+
     /// What is left of it in a cluster whose numbers mean something else.
     pub fn in_other_cluster(self) -> Option<Self> {
         self.doubt.map(|_| Self { doubt: Some(Doubt::ForGood), parts: BTreeSet::new(), ..self })

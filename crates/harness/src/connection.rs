@@ -155,6 +155,18 @@ impl Connection {
         Ok(frontend::execute("", 0, &mut self.output)?)
     }
 
+    /// Adds a statement to the pipeline, with parameters in binary.
+    pub fn run_binary(&mut self, sql: &str, parameters: &[&[u8]]) -> Result<(), Failure> {
+        let as_it_is = |value: &&[u8], buffer: &mut BytesMut| {
+            buffer.extend_from_slice(value);
+            Ok(IsNull::No)
+        };
+        self.prepare("", sql)?;
+        frontend::bind("", "", [1], parameters, as_it_is, [0], &mut self.output)
+            .map_err(|_| io::Error::other("the parameters do not fit in a message"))?;
+        Ok(frontend::execute("", 0, &mut self.output)?)
+    }
+
     /// Ends the pipeline, sends it and waits for all its answers.
     pub async fn sync(&mut self) -> Result<Answer, Failure> {
         frontend::sync(&mut self.output);

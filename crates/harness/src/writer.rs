@@ -15,6 +15,14 @@ pub struct Writer {
     is_in_doubt: bool,
 }
 
+/// What goes with a request's first statements.
+#[derive(Clone, Copy)]
+enum Input<'a> {
+    Copy(&'a [u8]),
+    /// A query, with its parameters in binary.
+    Query(&'a str, &'a [&'a [u8]]),
+}
+
 impl Writer {
     /// It connects when first used, to node number `first_node`, counted round.
     pub fn new(target: Target, first_node: usize) -> Self {
@@ -23,28 +31,42 @@ impl Writer {
 
     /// Runs `sql`, with `copy` for its `COPY ... FROM STDIN`, unless `request_id` has taken effect already.
     pub async fn write(&mut self, request_id: &str, sql: &str, copy: &[u8]) -> Result<(), Failure> {
-        self.insist(Some(request_id), sql, copy).await.map(drop)
+        self.insist(Some(request_id), sql, Input::Copy(copy)).await.map(drop)
     }
 
     /// The same for a query that writes. A repeat gets the first answer.
     pub async fn call(&mut self, request_id: &str, query: &str) -> Result<Outcome, Failure> {
-        Ok(self.insist(Some(request_id), query, &[]).await?.outcomes.pop().unwrap_or_default())
+        Ok(self.insist(Some(request_id), query, Input::Copy(&[])).await?.outcomes.pop().unwrap_or_default())
+    }
+
+    /// The same after one `setting`, with parameters in binary.
+    pub async fn call_with(
+        &mut self,
+        request_id: &str,
+        (setting, query): (&str, &str),
+        parameters: &[&[u8]],
+    ) -> Result<Outcome, Failure> {
+        let mut answer = self.insist(Some(request_id), setting, Input::Query(query, parameters)).await?;
+        Ok(answer.outcomes.pop().unwrap_or_default())
     }
 
     /// Tells whether that write would succeed now. It has no effect.
     pub async fn rehearse(&mut self, sql: &str, copy: &[u8]) -> Result<(), Failure> {
-        self.insist(None, &format!("BEGIN; SET CONSTRAINTS ALL IMMEDIATE; {sql}; ROLLBACK"), copy).await.map(drop)
+        self.insist(None, &format!("BEGIN; SET CONSTRAINTS ALL IMMEDIATE; {sql}; ROLLBACK"), Input::Copy(copy))
+            .await
+            .map(drop)
     }
 
     /// Runs one query at the site's present, with the same patience.
     pub async fn read(&mut self, query: &str) -> Result<Outcome, Failure> {
-        let mut answer = self.insist(None, &format!("SET LOCAL tidemark.max_lag = 0; {query}"), &[]).await?;
+        let mut answer =
+            self.insist(None, &format!("SET LOCAL tidemark.max_lag = 0; {query}"), Input::Copy(&[])).await?;
         Ok(answer.outcomes.pop().unwrap_or_default())
     }
 
     /// As [`Self::write`], with what the last statement returned.
     pub async fn answer_to(&mut self, request_id: &str, sql: &str) -> Result<Outcome, Failure> {
-        Ok(self.insist(Some(request_id), sql, &[]).await?.outcomes.pop().unwrap_or_default())
+        Ok(self.insist(Some(request_id), sql, Input::Copy(&[])).await?.outcomes.pop().unwrap_or_default())
     }
 
     /// Whether some attempt at the last request had an unknown outcome, whatever the later ones were told.
@@ -59,11 +81,11 @@ impl Writer {
         failure.outcome_unknown() || is_passing_refusal(failure.code()) || SETBACKS.contains(&failure.code())
     }
 
-    async fn insist(&mut self, request_id: Option<&str>, sql: &str, copy: &[u8]) -> Result<Answer, Failure> {
+    async fn insist(&mut self, request_id: Option<&str>, sql: &str, input: Input<'_>) -> Result<Answer, Failure> {
         let mut first_failure = None;
         self.is_in_doubt = false;
         loop {
-            let attempt = tokio::time::timeout(ANSWER_TIMEOUT, self.attempt(request_id, sql, copy)).await;
+            let attempt = tokio::time::timeout(ANSWER_TIMEOUT, self.attempt(request_id, sql, input)).await;
             let failure = match attempt.unwrap_or_else(|late| Err(Failure::Lost(late.into()))) {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
@@ -77,7 +99,7 @@ impl Writer {
     }
 
     /// After any failure the next one tries another node.
-    async fn attempt(&mut self, request_id: Option<&str>, sql: &str, copy: &[u8]) -> Result<Answer, Failure> {
+    async fn attempt(&mut self, request_id: Option<&str>, sql: &str, input: Input<'_>) -> Result<Answer, Failure> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
@@ -89,7 +111,14 @@ impl Writer {
             }
         };
         let name = request_id.map(|id| format!("SET tidemark.request_id = '{}'; ", id.replace('\'', "''")));
-        let answer = connection.copy_in(&(name.unwrap_or_default() + sql), copy).await?;
+        let answer = match input {
+            Input::Copy(rows) => connection.copy_in(&(name.unwrap_or_default() + sql), rows).await?,
+            Input::Query(query, parameters) => {
+                name.as_deref().into_iter().chain([sql]).try_for_each(|it| connection.run_binary(it, &[]))?;
+                connection.run_binary(query, parameters)?;
+                connection.sync().await?
+            }
+        };
         self.connection = Some(connection);
         Ok(answer)
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use tidemark_base::{Formats, Position, encoding};
-use tidemark_core::archive::Replay;
+use tidemark_core::archive::{Coverage, Replay};
 
 use super::{Choice, Inventory, Thread};
 use crate::layout::{Segment, pop_row};
@@ -29,13 +29,14 @@ impl Inventory<'_> {
     }
 
     /// Shows the versions in `site`'s backup that are `after` one position and `through` another, each key's in their order. A base
-    /// has no deletions, so it goes from one that is old enough, or else from the earliest that will do.
+    /// has no deletions, so it goes from one that is old enough, or else from the earliest that will do. Then it shows all of
+    /// that, however old, and returns what it covers.
     pub fn versions_between(
         &self,
         site: &str,
         (after, through): (Position, Position),
         mut found: impl FnMut(&[u8], Position, Option<&[u8]>),
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Option<Coverage>> {
         let newest = self.thread(site, through, None)?;
         let bases = &self.sites[site][&newest.chain].bases;
         let from = bases.iter().skip(bases.partition_point(|it| it.0 <= after).saturating_sub(1));
@@ -49,11 +50,10 @@ impl Inventory<'_> {
             let mut part = part?;
             while !part.is_empty() {
                 let (key, position, value) = pop_row(&mut part).context("a base is malformed")?;
-                if position > after {
-                    found(&key, position, value.as_deref());
-                }
+                found(&key, position, value.as_deref());
             }
         }
+        let gap = (!is_old(&thread)).then(|| thread.base.coverage.clone());
         let Thread { base, segments, .. } = thread;
         let (after, mut replay, mut entry) = (after.max(base.coverage.position), Replay::default(), base.entry);
         let mut take = |excerpt: &Bytes| {
@@ -70,7 +70,7 @@ impl Inventory<'_> {
             excerpts.iter().filter(|it| it.entry > entry).try_for_each(|it| take(&it.items))?;
             entry = entry.max(name.last);
         }
-        Ok(())
+        Ok(gap)
     }
 
     fn choose_for(&self, lost: &BTreeMap<String, Position>, survivors: &BTreeSet<String>) -> anyhow::Result<Choice> {

@@ -31,6 +31,26 @@ pub struct Cut {
 
 pub(super) type Cuts = BTreeMap<(LayoutId, OwnerId), Cut>;
 
+/// Lost sites whose rows were gathered together.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Gathering {
+    #[n(0)]
+    pub sites: Vec<SiteId>,
+    /// Those that [could be continued](Placement::can_be_continued) then.
+    #[n(1)]
+    continuable: BTreeSet<(LayoutId, OwnerId)>,
+    /// The rest of what they could write.
+    #[n(2)]
+    others: BTreeSet<(LayoutId, OwnerId)>,
+}
+
+impl Gathering {
+    /// All that the sites could write.
+    pub fn parts(&self) -> impl Iterator<Item = (LayoutId, OwnerId)> {
+        self.continuable.union(&self.others).copied()
+    }
+}
+
 impl Cut {
     /// Whether the copy is sure to have all that the lost site wrote to it at `position`.
     pub fn covers(self, position: Position) -> bool {
@@ -61,16 +81,30 @@ impl Placement {
                 && [key, part].iter().all(|&it| loss.follows_stream(it))
                 && !may_be_behind
         };
-        losses.first().is_some_and(|loss| !loss.is_whole(key)) && losses.iter().all(has_cut)
+        let was_closed = self.spec.loss.as_ref().is_some_and(|first| first.earlier.contains(&key));
+        let earlier = || self.earlier_gatherings().filter(|_| was_closed);
+        let could_be = earlier().any(|it| it.continuable.contains(&key))
+            && earlier().all(|it| !it.others.contains(&key) && !it.others.contains(&part));
+        (could_be || losses.first().is_some_and(|loss| !loss.is_whole(key))) && losses.iter().all(has_cut)
     }
 
-    /// Whether `site` writes a copy that [can be continued](Self::can_be_continued).
+    /// Those whose rows were still unaccepted when a further site was lost, the latest first.
+    pub fn earlier_gatherings(&self) -> impl Iterator<Item = &Gathering> {
+        self.gatherings().filter(|it| self.spec.losses().all(|loss| !it.sites.contains(&loss.site)))
+    }
+
+    /// That of its own losses, once they have cuts.
+    pub(super) fn gathering(&self) -> Option<Gathering> {
+        let cuts = self.spec.losses().map(Loss::cuts).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())?;
+        let (continuable, others) =
+            cuts.into_iter().flat_map(Cuts::into_keys).partition(|&it| self.can_be_continued(it));
+        Some(Gathering { sites: self.spec.losses().map(|loss| loss.site).collect(), continuable, others })
+    }
+
+    /// Whether `site` writes a copy that [can be continued](Self::can_be_continued), or may be after a further gathering.
     pub fn may_get_last_writes(&self, site: SiteId) -> bool {
-        self.spec.losses().any(|loss| {
-            let mut written =
-                loss.holders.keys().chain(loss.leftovers.keys()).filter(|part| self.writers(part.1).contains(&site));
-            written.any(|&part| self.cut(loss.site, part).is_some() && self.can_be_continued(part))
-        })
+        let mut parts = self.gatherings().flat_map(|it| &it.continuable);
+        parts.any(|part| self.writers(part.1).contains(&site))
     }
 }
 

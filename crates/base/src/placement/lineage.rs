@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::cuts::{Cut, Cuts};
+use super::cuts::{Cut, Cuts, Gathering};
 use super::{Loss, Placement, PlacementSpec};
 use crate::{Fragment, LayoutId, OwnerId, Rank, SiteId};
 
@@ -26,6 +26,9 @@ pub struct Lineage {
     /// By lost site, from the gathering of its rows on.
     #[n(4)]
     cuts: Option<BTreeMap<SiteId, Cuts>>,
+    /// Those with cuts whose rows have yet to be accepted, in order. A further loss replaces all else that was known of them.
+    #[n(5)]
+    gatherings: Option<Vec<Gathering>>,
 }
 
 impl Lineage {
@@ -89,7 +92,17 @@ impl Placement {
         for (site, cuts) in spec.losses().filter_map(|loss| Some((loss.site, loss.cuts()?))) {
             lineage.cuts.get_or_insert_default().insert(site, cuts);
         }
-        Self::with_lineage(spec, lineage)
+        lineage.gatherings.take_if(|_| spec.loss.is_none());
+        let mut next = Self::with_lineage(spec, lineage);
+        if let Some(gathering) = next.gathering().filter(|it| next.gatherings().all(|known| known.sites != it.sites)) {
+            next.lineage.gatherings.get_or_insert_default().push(gathering);
+        }
+        next
+    }
+
+    /// Those whose rows have yet to be accepted, the latest first.
+    pub fn gatherings(&self) -> impl Iterator<Item = &Gathering> {
+        self.lineage.gatherings.iter().flatten().rev()
     }
 
     /// Where the copy ends that was kept of some rows, if `site` could write them when it was lost.

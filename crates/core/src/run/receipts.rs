@@ -59,11 +59,11 @@ impl Run<'_> {
         (self.frontier.changes.course.format >= Format::ELEVEN).then(provenance)
     }
 
-    /// See [`Access::fate_of_restored`]. The parts of which no copy was left come from the same backup as the id.
+    /// See [`Access::fate_of_restored`]. An id loses its provenance once a backup has brought back all that the copies lacked.
     pub(super) fn judge_restored(
         &mut self,
         id_key: &[u8],
-        Provenance { site, parts, position, .. }: &Provenance,
+        provenance @ Provenance { site, parts, position, .. }: &Provenance,
     ) -> Result<Fate, Stop> {
         let (placement, home) = (self.rows.placement, OwnerId(site.0));
         if placement.is_sealed_site(*site) {
@@ -71,12 +71,13 @@ impl Run<'_> {
         }
         let id_key = Fragment::requests(home).key(&id_key[Fragment::BYTES..]);
         for &part in parts {
-            // The receipt may be gone although the rows are not: they may since have come from a backup of the heir.
-            let may_lack = |cut: &Cut| cut.has_copy && !position.is_some_and(|it| cut.covers(it));
+            let may_lack = |cut: &Cut| !position.is_some_and(|it| cut.covers(it));
             let Some(cut) = placement.cut(*site, part).filter(may_lack) else { continue };
             let receipt = self.receipt_in(Fragment::receipts(part), &id_key)?;
             if receipt.is_none_or(|(position, _)| cut.is_torn && !cut.covers(position)) {
-                return Ok(Fate::InDoubt);
+                let rows = Fragment::any_of(part);
+                let may_yet_come = provenance.is_unsettled() && placement.withheld(rows).is_some();
+                return if may_yet_come { Err(Stop::Withheld(rows)) } else { Ok(Fate::InDoubt) };
             }
         }
         Ok(Fate::Kept)

@@ -18,6 +18,7 @@ impl Compiler<'_> {
     pub fn intrinsic(&mut self, call: &Call) -> Result<Option<Typed>> {
         let is_ours = call.name.qualifier.as_deref() == Some("tidemark");
         let (names, numbers, flags) = (Type::Text.array()?, Type::Int8.array()?, Type::Bool.array()?);
+        let blobs = Type::Bytea.array()?;
         let (operation, wanted, result): (_, &[Type], _) = match (call.name.name.as_str(), call.arguments.len()) {
             _ if !call.named.is_empty() => return Ok(None),
             (_, 1) if request_id::is_called_by(call) => return self.request_id(&call.arguments[0]).map(Some),
@@ -38,9 +39,12 @@ impl Compiler<'_> {
                 (Operation::RestoreCrossings, &[Type::Text, Type::Text, names, names], Type::Void)
             }
             ("restore_request_ids", 3) if is_ours => {
-                (Operation::RestoreRequestIds, &[Type::Text, names, Type::Bytea.array()?], Type::Void)
+                (Operation::RestoreRequestIds, &[Type::Text, names, blobs], Type::Void)
             }
-            ("restore_writes", 3) if is_ours => (Operation::RestoreWrites, &[Type::Bytea.array()?; 3], Type::Int8),
+            ("restore_writes", 6) if is_ours => {
+                (Operation::RestoreWrites, &[blobs, blobs, blobs, Type::Bytea, Type::Bytea, Type::Bytea], Type::Bytea)
+            }
+            ("gathered_keys", 1) if is_ours => (Operation::GatheredKeys, &[Type::Bytea], Type::Bytea),
             _ if !is_builtin_schema(&call.name) => return Ok(None),
             ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
             ("currval", 1) => (Operation::CurrentValue, &[Type::Text], Type::Int8),
@@ -97,6 +101,7 @@ impl Compiler<'_> {
                 | Operation::RestoreCrossings
                 | Operation::RestoreRequestIds
                 | Operation::RestoreWrites
+                | Operation::GatheredKeys
         );
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
         let intrinsic = Intrinsic { operation, sequence, arguments, is_for_identity: self.in_identity_default };

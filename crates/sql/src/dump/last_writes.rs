@@ -1,25 +1,35 @@
 //! Puts on top of a lost site's gathered rows what it had saved, but not sent. They come as they were stored.
 //!
 //! They were checked when they were first written, and what they cascaded to is among them. Their indexes are
-//! [mended](crate::mending) afterwards.
+//! [mended](crate::mending) afterwards, and their constraints tried against what an administrator has written meanwhile.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Format, Fragment, Position};
+use tidemark_base::{Access, Direction, Format, Fragment, Position, Span, encoding};
 use tidemark_value::{SqlError, Value};
 
 use super::require_administrator;
 use crate::catalog::Catalog;
 use crate::error::{Result, sqlstate};
 
-/// `tidemark.restore_writes(keys, values, positions)`. NULL deletes.
+const PAGE_ROWS: usize = 1024;
+
+/// `tidemark.restore_writes(keys, values, positions, ...)`. NULL deletes. A row may be larger than one value of SQL, so three more
+/// arguments have the `rest` of the last.
 ///
 /// Each position is that of its value. A row that has been written or deleted since then, or since it was gathered, stays as it is.
-/// Returns how many rows a survivor has made to differ from the backup.
-pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &mut dyn Access) -> Result<Value> {
+/// Returns a byte for each row, which is 1 if a survivor has made it differ from the backup.
+pub fn restore(
+    keys: &[Value],
+    (values, rest): (&[Value], &[Value]),
+    positions: &[Value],
+    access: &mut dyn Access,
+) -> Result<Value> {
     require_administrator(access)?;
     let tables = Catalog::new(access).tables()?;
-    let mut kept = 0;
+    let mut kept = vec![0; keys.len()];
     for (index, (key, value)) in keys.iter().zip(values).enumerate() {
+        let rest = rest.iter().filter(|_| index + 1 == keys.len()).filter_map(bytes_of);
+        let value = bytes_of(value).map(|start| Bytes::from(Vec::from_iter([start].into_iter().chain(rest)).concat()));
         let position = positions.get(index).and_then(bytes_of).and_then(|it| it.try_into().ok());
         let position =
             Position::from_bytes(position.ok_or_else(|| SqlError::invalid_parameter("each key needs a position"))?);
@@ -42,17 +52,45 @@ pub fn restore(keys: &[Value], values: &[Value], positions: &[Value], access: &m
                 && (it > position || access.follows_gathering(Fragment::of(&key).owner, it))
         };
         if written.is_some_and(is_mend) {
-            kept += i64::from(access.get(&key)?.map(|row| row.value).as_deref() != bytes_of(value));
+            kept[index] = u8::from(access.get(&key)?.map(|row| row.value) != value);
         } else if written >= Some(position) {
             continue;
-        } else if let Some(value) = bytes_of(value) {
-            table.decode(&key, value, access.placement(), &mut vec![Value::Null; table.columns.len()])?;
-            crate::spelling::write_row(table, key, Some(Bytes::copy_from_slice(value)), access)?;
+        } else if let Some(value) = value {
+            table.decode(&key, &value, access.placement(), &mut vec![Value::Null; table.columns.len()])?;
+            crate::spelling::write_row(table, key, Some(value), access)?;
         } else if access.get(&key)?.is_some() {
             crate::spelling::write_row(table, key, None, access)?;
         }
     }
-    Ok(Value::Int(kept))
+    Ok(Value::Bytea(kept[..].into()))
+}
+
+/// `tidemark.gathered_keys(after)`: the next few keys of the rows that [`restore`] could write here, each with its row's position.
+/// They are encoded as one list, which is empty only at the end.
+pub fn keys_after(after: &Value, access: &mut dyn Access) -> Result<Value> {
+    require_administrator(access)?;
+    let (tables, from) = (Catalog::new(access).tables()?, Span::after(bytes_of(after).unwrap_or_default()));
+    let (placement, mut spans, mut keys) = (access.placement(), Vec::new(), Vec::new());
+    for table in &tables {
+        for owner in table.owners(placement) {
+            let rows = Fragment { table: table.id, owner };
+            if placement.can_be_continued(rows.placed_as()) && placement.writers(owner).first() == Some(&access.site())
+            {
+                spans.push(Span { start: rows.span().start.max(from.clone()), ..rows.span() });
+            }
+        }
+    }
+    spans.sort_by(|one, other| one.start.cmp(&other.start));
+    for mut span in spans.into_iter().filter(|it| !it.is_empty()) {
+        while keys.is_empty() {
+            let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
+            keys.extend(page.rows.iter().map(|(key, row)| (key.to_vec(), row.position)));
+            if !page.advance(&mut span, Direction::Forward) {
+                break;
+            }
+        }
+    }
+    Ok(Value::Bytea(encoding::encode(&keys)[..].into()))
 }
 
 fn bytes_of(value: &Value) -> Option<&[u8]> {

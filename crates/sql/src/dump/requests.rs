@@ -127,7 +127,7 @@ pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Ac
     let inherited =
         Vec::from_iter(access.placement().homes_written_by(access.site()).filter(|&it| it != access.site()));
     let is_unsettled =
-        |record: &[u8]| Provenance::of(record).is_some_and(|it| inherited.contains(&it.site) && it.doubt.is_none());
+        |record: &[u8]| Provenance::of(record).is_some_and(|it| inherited.contains(&it.site) && it.is_unsettled());
     for pair in ids.iter().zip(records) {
         let (Value::Text(id), Value::Bytea(record)) = pair else {
             return Err(SqlError::invalid_parameter("a request id and its record cannot be NULL").into());

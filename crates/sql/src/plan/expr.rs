@@ -110,6 +110,7 @@ pub enum Operation {
     ExactText,
     RestoreRequestIds,
     RestoreWrites,
+    GatheredKeys,
     LocalSite,
     NewRowId,
     FeedCursor,

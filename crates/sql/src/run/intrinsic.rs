@@ -46,8 +46,9 @@ impl<'run> Machine<'run> {
             }
             Operation::RestoreWrites => {
                 let [keys, rows, positions] = [0, 1, 2].map(|index| values[index].as_array().unwrap_or_default());
-                return crate::dump::last_writes::restore(keys, rows, positions, self.access);
+                return crate::dump::last_writes::restore(keys, (rows, &values[3..]), positions, self.access);
             }
+            Operation::GatheredKeys => return crate::dump::last_writes::keys_after(&values[0], self.access),
             Operation::RestoreRequestIds => {
                 let [ids, records] = [1, 2].map(|index| values[index].as_array().unwrap_or_default());
                 return crate::dump::requests::restore(text(0), ids, records, self.access);

@@ -2,6 +2,9 @@
 //!
 //! They are extracted before the site is removed, when it is known only roughly where the copies end. The gathering fixes that
 //! exactly. Each line of a file has a position, a key and, unless the row was deleted, a value.
+//!
+//! If the backup has a gap after the copies' end, or has been pruned, the writes begin with a base. That has no deletions, so the
+//! file has all its other keys too, at the lowest position. A row of the copy that is not among them has been deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -9,10 +12,13 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use serde::{Deserialize, Serialize};
 use tidemark_archive::Inventory;
-use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, encoding};
+use tidemark_core::archive::Coverage;
 use tidemark_harness::{Failure, Writer};
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
+use tidemark_value::VALUE_BYTES_MAX;
 use tokio::runtime::Runtime;
 
 use super::manifest::array;
@@ -28,35 +34,68 @@ pub struct LastWrites<'a> {
     pub between: (Position, Position),
 }
 
+/// The base with which a site's last writes begin, if they do.
+#[derive(Serialize, Deserialize)]
+pub struct Gap {
+    site: u16,
+    end: String,
+    /// By owner: how far it has the other sites' writes.
+    heard: BTreeMap<u16, String>,
+}
+
 impl LastWrites<'_> {
-    pub fn fragments(&self, inventory: &Inventory) -> anyhow::Result<BTreeSet<Fragment>> {
-        let mut fragments = BTreeSet::new();
-        self.each(inventory, |key, _, _| fragments.extend([Fragment::of(key)]))?;
-        Ok(fragments)
+    /// By part: the first and the last position at which the site may have written it after `end_of` that part.
+    pub fn beyond(
+        &self,
+        inventory: &Inventory,
+        parts: impl Iterator<Item = (LayoutId, OwnerId)>,
+        end_of: impl Fn((LayoutId, OwnerId)) -> Position,
+    ) -> anyhow::Result<BTreeMap<(LayoutId, OwnerId), (Position, Position)>> {
+        let mut spans = BTreeMap::new();
+        let mut add = |part, first: Position, last: Position| {
+            if last > end_of(part).max(self.between.0) {
+                let span = spans.entry(part).or_insert((first, last));
+                *span = (first.min(span.0), last.max(span.1));
+            }
+        };
+        if let Some(base) = self.each(inventory, |key, at, _| add(Fragment::of(key).placed_as(), at, at))? {
+            parts.for_each(|part| add(part, end_of(part), base.position));
+        }
+        Ok(spans)
     }
 
-    pub fn save(&self, inventory: &Inventory, path: &Path) -> anyhow::Result<()> {
+    /// Returns the position after which the file has every write.
+    pub fn save(&self, inventory: &Inventory, path: &Path) -> anyhow::Result<(Position, Option<Gap>)> {
         let (mut file, mut written) = (BufWriter::new(File::create(path)?), Ok(()));
-        self.each(inventory, |key, position, value| {
+        let base = self.each(inventory, |key, position, value| {
             let value = value.map(|it| format!(" {}", hex::encode(it))).unwrap_or_default();
             if written.is_ok() {
                 written = writeln!(file, "{position} {}{value}", hex::encode(key));
             }
         })?;
-        written.and_then(|()| file.flush()).with_context(|| format!("cannot write {}", path.display()))
+        written.and_then(|()| file.flush()).with_context(|| format!("cannot write {}", path.display()))?;
+        let Some(Coverage { position, owners, .. }) = base else { return Ok((self.between.0, None)) };
+        let heard = owners.iter().map(|(owner, heard)| (owner.0, heard.to_string())).collect();
+        Ok((position, Some(Gap { site: self.site.0, end: position.to_string(), heard })))
     }
 
-    fn each(&self, inventory: &Inventory, mut found: impl FnMut(&[u8], Position, Option<&[u8]>)) -> anyhow::Result<()> {
+    fn each(
+        &self,
+        inventory: &Inventory,
+        mut found: impl FnMut(&[u8], Position, Option<&[u8]>),
+    ) -> anyhow::Result<Option<Coverage>> {
         if self.between.0 >= self.between.1 {
-            return Ok(());
+            return Ok(None);
         }
         inventory.versions_between(self.placement.site_name(self.site), self.between, |key, position, value| {
             let table = Fragment::of(key).table;
-            if table.layout >= LayoutId::PRIVATE
-                && !table.is_index()
-                && self.placement.is_committer(self.site, position)
-            {
+            if table.layout < LayoutId::PRIVATE || table.is_index() {
+                return;
+            }
+            if position > self.between.0 && self.placement.is_committer(self.site, position) {
                 found(key, position, value);
+            } else if value.is_some() {
+                found(key, Position::MIN, None);
             }
         })
     }
@@ -66,14 +105,19 @@ impl LastWrites<'_> {
 #[derive(Default)]
 pub struct Restored {
     pub loaded: u64,
-    /// Those that this run has left as an administrator had mended them.
+    /// Those that are left as an administrator had mended them.
     pub mended: u64,
-    /// How many belong to a table that has been dropped or rewritten since.
-    pub stranded: BTreeMap<(LayoutId, OwnerId), u64>,
+    /// Those of a table that has been dropped or rewritten since.
+    pub stranded: u64,
+    /// The transactions that wrote a row of either kind.
+    pub torn: BTreeSet<Position>,
 }
 
+/// A key, a position and a value in hexadecimal.
+type Version = (Vec<u8>, Position, Option<String>);
+
 /// Sends the last version of each row in any of the files, if the gathered copies lack it and no earlier run has sent it.
-pub fn restore(paths: &[PathBuf], placement: &Placement, cluster: &Cluster) -> anyhow::Result<Restored> {
+pub fn restore(paths: &[PathBuf], gaps: &[Gap], placement: &Placement, cluster: &Cluster) -> anyhow::Result<Restored> {
     let is_lacking = |key: &[u8], position| {
         let cut = placement.cut(placement.committer(position), Fragment::of(key).placed_as());
         cut.is_some_and(|it| !it.covers(position))
@@ -87,47 +131,122 @@ pub fn restore(paths: &[PathBuf], placement: &Placement, cluster: &Cluster) -> a
         }
         Ok(())
     })?;
-    let (runtime, mut batches, mut restored) = (Runtime::new()?, BTreeMap::new(), Restored::default());
-    let mut send = |fragment: Fragment, rows: Vec<[String; 3]>| {
-        let (part, count, mut mended) = (fragment.placed_as(), rows.len() as u64, 0);
-        let site = *placement.writers(part.1).first().context("some rows have no writer")?;
-        let arrays = [0, 1, 2].map(|column| array(rows.iter().map(|row| row[column].clone()), "bytea")).join(", ");
-        let statement = format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT tidemark.restore_writes({arrays})");
-        let id = cluster.progress.request_id(&statement);
-        if !cluster.progress.is_done(&id) {
-            let mut writer = Writer::new(cluster.endpoints.direct(placement.site_name(site))?, 0);
-            let answer = match runtime.block_on(writer.call(&id, &statement)) {
-                Err(Failure::Error { code, .. }) if code == UNDEFINED_TABLE => {
-                    *restored.stranded.entry(part).or_default() += count;
-                    return Ok(());
-                }
-                answer => answer?.rows,
-            };
-            mended = answer.first().and_then(|row| row.first()?.as_ref()?.parse::<u64>().ok()).unwrap_or_default();
-            cluster.progress.note_done(&id)?;
-        }
-        restored.loaded += count - mended;
-        restored.mended += mended;
-        anyhow::Ok(())
-    };
-    read(paths, |key, position, value| {
-        if last.get(&key) != Some(&position) || !is_lacking(&key, position) {
-            return Ok(());
-        }
-        let fragment = Fragment::of(&key);
-        let (rows, bytes): &mut (Vec<_>, usize) = batches.entry(fragment).or_default();
-        let bytea = |digits: &str| format!("'\\x{digits}'");
-        let row =
-            [bytea(&hex::encode(key)), value.map_or("NULL".into(), bytea), bytea(&hex::encode(position.to_bytes()))];
-        *bytes += row.iter().map(String::len).sum::<usize>();
-        rows.push(row);
-        if *bytes >= BATCH_BYTES {
-            send(fragment, batches.remove(&fragment).unwrap_or_default().0)?;
-        }
+    let (batches, left_out, restored) = Default::default();
+    let mut sender = Sender { placement, cluster, runtime: Runtime::new()?, batches, left_out, restored };
+    read(paths, |key, position, value| match last.get(&key) == Some(&position) && is_lacking(&key, position) {
+        true => sender.add((key, position, value.map(str::to_owned))),
+        false => Ok(()),
+    })?;
+    sender.flush()?;
+    gaps.iter().try_for_each(|gap| sender.delete_within(gap, |key| last.contains_key(key)))?;
+    let Sender { left_out, mut restored, .. } = sender;
+    read(if left_out.is_empty() { &[] } else { paths }, |key, position, _| {
+        restored.torn.extend((left_out.contains(&key) && is_lacking(&key, position)).then_some(position));
         Ok(())
     })?;
-    batches.into_iter().try_for_each(|(fragment, (rows, _))| send(fragment, rows))?;
     Ok(restored)
+}
+
+struct Sender<'a> {
+    placement: &'a Placement,
+    cluster: &'a Cluster,
+    runtime: Runtime,
+    /// Each with its size.
+    batches: BTreeMap<Fragment, (Vec<Version>, usize)>,
+    left_out: BTreeSet<Vec<u8>>,
+    restored: Restored,
+}
+
+impl Sender<'_> {
+    fn add(&mut self, version: Version) -> anyhow::Result<()> {
+        let fragment = Fragment::of(&version.0);
+        let (rows, bytes) = self.batches.entry(fragment).or_default();
+        *bytes += 2 * (version.0.len() + Position::BYTES) + version.2.as_ref().map_or(0, String::len);
+        rows.push(version);
+        if *bytes < BATCH_BYTES {
+            return Ok(());
+        }
+        let rows = self.batches.remove(&fragment).unwrap_or_default().0;
+        self.send(fragment, rows)
+    }
+
+    fn flush(&mut self) -> anyhow::Result<()> {
+        std::mem::take(&mut self.batches).into_iter().try_for_each(|(fragment, (rows, _))| self.send(fragment, rows))
+    }
+
+    fn writer_at(&self, site: SiteId) -> anyhow::Result<Writer> {
+        Ok(Writer::new(self.cluster.endpoints.direct(self.placement.site_name(site))?, 0))
+    }
+
+    /// Only the last of the `rows` can be long. That goes in binary, or it might not fit in a statement.
+    fn send(&mut self, fragment: Fragment, mut rows: Vec<Version>) -> anyhow::Result<()> {
+        let long = rows.last_mut().and_then(|it| it.2.as_mut()).filter(|it| it.len() >= BATCH_BYTES);
+        let long = hex::decode(long.map(std::mem::take).unwrap_or_default())?;
+        let column = |of: fn(&Version) -> Option<String>| {
+            array(rows.iter().map(|row| of(row).map_or("NULL".into(), |digits| format!("'\\x{digits}'"))), "bytea")
+        };
+        let query = format!(
+            "SELECT tidemark.restore_writes({}, {}, {}, $1::bytea, $2::bytea, $3::bytea)",
+            column(|it| Some(hex::encode(&it.0))),
+            column(|it| it.2.clone()),
+            column(|it| Some(hex::encode(it.1.to_bytes())))
+        );
+        let (id, mut kept) = (self.cluster.progress.request_id(&query), Vec::new());
+        if !self.cluster.progress.is_done(&id) {
+            let site = *self.placement.writers(fragment.owner).first().context("some rows have no writer")?;
+            let (mut writer, setting) = (self.writer_at(site)?, format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on"));
+            let pieces = [0, 1, 2].map(|index| long.chunks(VALUE_BYTES_MAX).nth(index).unwrap_or_default());
+            kept = match self.runtime.block_on(writer.call_with(&id, (&setting, &query), &pieces)) {
+                Err(Failure::Error { code, .. }) if code == UNDEFINED_TABLE => {
+                    self.restored.stranded += rows.len() as u64;
+                    self.left_out.extend(rows.into_iter().map(|it| it.0));
+                    return Ok(());
+                }
+                answer => bytea(answer?.value())?,
+            };
+            // Otherwise a later run must hear that answer again.
+            if !kept.contains(&1) {
+                self.cluster.progress.note_done(&id)?;
+            }
+        }
+        for (index, (key, ..)) in rows.into_iter().enumerate() {
+            if kept.get(index) == Some(&1) {
+                self.restored.mended += 1;
+                self.left_out.insert(key);
+            } else {
+                self.restored.loaded += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the rows that the lost site had had before the end of the `gap`, unless it has saved them.
+    fn delete_within(&mut self, gap: &Gap, is_saved: impl Fn(&[u8]) -> bool) -> anyhow::Result<()> {
+        let (placement, end) = (self.placement, gap.end.parse()?);
+        let owners = placement.owners().filter(|owner| gap.heard.contains_key(&owner.0));
+        for &site in BTreeSet::from_iter(owners.filter_map(|owner| placement.writers(owner).first())) {
+            let (mut writer, mut after) = (self.writer_at(site)?, Some(String::new()));
+            while let Some(digits) = after {
+                let query =
+                    format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT tidemark.gathered_keys('\\x{digits}')");
+                let keys: Vec<(Vec<u8>, Position)> =
+                    encoding::decode(&bytea(self.runtime.block_on(writer.read(&query))?.value())?)?;
+                after = keys.last().map(|(key, _)| hex::encode(key));
+                for (key, position) in keys.into_iter().filter(|(key, _)| !is_saved(key)) {
+                    let Some(heard) = gap.heard.get(&Fragment::of(&key).owner.0) else { continue };
+                    let is_own = placement.is_committer(SiteId(gap.site), position);
+                    if position <= if is_own { end } else { heard.parse()? } {
+                        self.add((key, end, None))?;
+                    }
+                }
+            }
+        }
+        self.flush()
+    }
+}
+
+fn bytea(text: Option<&str>) -> anyhow::Result<Vec<u8>> {
+    text.and_then(|it| hex::decode(it.strip_prefix("\\x")?).ok()).context("the answer came in an unknown form")
 }
 
 /// Shows each line's key, position and value. The value stays in hexadecimal.

@@ -14,6 +14,7 @@ use tidemark_harness::Row;
 use tidemark_sql::{TableParts, literal, qualified_name};
 
 use super::a4fe59d;
+use super::last_writes::Gap;
 use super::requests::RequestIds;
 
 /// A program that knows only format 1 would silently leave out what it has never heard of, and so must refuse this one.
@@ -65,6 +66,11 @@ pub struct Manifest {
     /// By lost site: the file with its [last writes](super::last_writes) from a continuous backup, and the position that they follow.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub last_writes: BTreeMap<String, (String, String)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Gap>,
+    /// The copies that cannot get those, each as a lost site, a layout, an owner and the first position that it may lack.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_behind: Vec<(u16, u16, u16, String)>,
     /// The owners of which those have some that no copy has.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub ahead_of_copies: BTreeSet<String>,
@@ -205,6 +211,8 @@ impl Manifest {
             guesses,
             request_ids,
             last_writes: BTreeMap::new(),
+            gaps: Vec::new(),
+            left_behind: Vec::new(),
             ahead_of_copies: BTreeSet::new(),
             age: 0,
         })

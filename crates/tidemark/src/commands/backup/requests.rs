@@ -117,8 +117,8 @@ impl Rebuild<'_, Cluster> {
     }
 }
 
-/// Gives the record that is to replace one which has been restored, or `None` to leave that.
-type Amend<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
+/// Given the owner under whose name an id was kept, and its record: the record to send, if any.
+type Amend<'a> = &'a dyn Fn(&str, &[u8]) -> Option<Vec<u8>>;
 
 /// Restores the ids that some sites answered for, or else all. Of equal ids, that of the first site is kept.
 /// Returns the cluster's roles. The ids of any others are left out.
@@ -131,7 +131,9 @@ pub fn restore(
 ) -> anyhow::Result<BTreeSet<String>> {
     let schema = State(cluster.read(SCHEMA_QUERY)?);
     let roles = BTreeSet::from_iter(schema.records("role").map(|(name, _)| name).chain([""]).map(str::to_owned));
-    let place = |ids: &RequestIds| only_of.map_or(Some(0), |sites| sites.iter().position(|site| *site == ids.site));
+    let place = |ids: &RequestIds| {
+        only_of.map_or(Some(0), |sites| sites.iter().position(|site| [&ids.site, &ids.owner].contains(&site)))
+    };
     let mut all = Vec::from_iter(manifest.request_ids.iter().filter(|it| place(it).is_some()));
     // As in the old cluster, a site's own use of an id hides an inherited one.
     all.sort_by_key(|it| (place(it), it.site != it.owner));
@@ -139,11 +141,11 @@ pub fn restore(
         let topology = &cluster.topology;
         let mut targets = BTreeSet::from_iter([site, owner].into_iter().flat_map(|name| topology.writers(name)));
         targets.retain(|target| topology.sites.contains(target));
-        if targets.is_empty() && amend.is_none() {
+        if targets.is_empty() && (amend.is_none() || only_of.is_some()) {
             note!("warning: the request ids of {owner} are left out, since this cluster has no such site");
         }
         for target in targets {
-            let sent = send(&backup.join(file), &roles, &target, amend, cluster);
+            let sent = send((&backup.join(file), owner), &roles, &target, amend, cluster);
             sent.with_context(|| format!("cannot restore the request ids of {owner} at {target}"))?;
         }
     }
@@ -151,7 +153,7 @@ pub fn restore(
 }
 
 fn send(
-    path: &Path,
+    (path, owner): (&Path, &str),
     roles: &BTreeSet<String>,
     site: &str,
     amend: Option<Amend>,
@@ -161,7 +163,8 @@ fn send(
     for line in BufReader::new(File::open(path)?).lines() {
         let Batch { role, mut ids } = serde_json::from_str(&line?)?;
         if let Some(amend) = amend {
-            let amended = |text: &str| Some(format!("\\x{}", hex::encode(amend(&hex::decode(text.get(2..)?).ok()?)?)));
+            let amended =
+                |text: &str| Some(format!("\\x{}", hex::encode(amend(owner, &hex::decode(text.get(2..)?).ok()?)?)));
             ids = ids.into_iter().filter_map(|(id, record)| Some((id, amended(&record)?))).collect();
         }
         let statement = format!(

@@ -1,29 +1,56 @@
 //! Loads from a backup the rows of a lost site that no other site had a copy of. Writers are still kept from them meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use tidemark_base::{Cut, Doubt, LayoutId, OwnerId, Placement, Provenance, SiteId};
+use tidemark_base::{LayoutId, Lineage, OwnerId, Placement, SiteId};
 use tidemark_harness::Topology;
 use tidemark_sql::ConstraintParts;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
+use crate::commands::backup::last_writes::{self, Restored};
 use crate::commands::backup::manifest::{Manifest, Table};
 use crate::commands::backup::restore::Cluster;
 use crate::commands::backup::schema::Destination;
-use crate::commands::backup::{last_writes, requests};
 use crate::commands::load::{CannotResume, Loaded, Progress};
 use crate::local::Folder;
-use crate::output::say;
+use crate::output::{note, say};
 
 pub struct Backup {
-    path: PathBuf,
-    manifest: Manifest,
+    pub(super) path: PathBuf,
+    pub(super) manifest: Manifest,
     /// Whether the operator has said that a table which is not recognised is the one with its name.
-    trusts_names: bool,
+    pub(super) trusts_names: bool,
+    /// What a continuous backup has of the sites whose rows were gathered before a further loss, by the first of each gathering.
+    pub earlier: BTreeMap<SiteId, Backup>,
+}
+
+/// The cluster that a backup is loaded into.
+pub struct Target {
+    pub folder: Folder,
+    pub survivors: Topology,
+    /// It has a loss.
+    pub placement: Placement,
+}
+
+/// Tables, each with an owner.
+type Wanted = Vec<(String, String)>;
+
+impl Target {
+    pub fn lost_sites(&self) -> Vec<SiteId> {
+        self.placement.spec().losses().map(|loss| loss.site).collect()
+    }
+
+    pub fn file(&self, site: SiteId, extension: &str) -> PathBuf {
+        self.folder.endpoints_file().with_file_name(format!("retire-{}.{extension}", self.placement.site_name(site)))
+    }
+
+    pub fn cluster(&self, progress: Progress) -> anyhow::Result<Cluster> {
+        Cluster::new(self.folder.endpoints()?, self.survivors.clone(), progress)
+    }
 }
 
 impl Backup {
@@ -33,7 +60,7 @@ impl Backup {
         for site in sites {
             ensure!(!manifest.lacking.contains(site), "{} was made without the rows of {site}", path.display());
         }
-        Ok(Self { path: path.into(), manifest, trusts_names })
+        Ok(Self { path: path.into(), manifest, trusts_names, earlier: BTreeMap::new() })
     }
 
     /// Sites and tables are matched by name, and a test cluster has the same names as the real one.
@@ -54,22 +81,9 @@ impl Backup {
         (has_table && !self.manifest.lacking.contains(owner)).then_some(position)
     }
 
-    /// Gives the heir the request ids that `site` answered for. That does no harm if it has them already. It must come first: the
-    /// operator may go on with only some of the rows, or load them by hand.
-    ///
-    /// `owners` are those whose rows `site` could write. It may have become the heir of one of them after the backup.
-    pub fn load_request_ids(
-        &self,
-        folder: &Folder,
-        survivors: Topology,
-        site: &str,
-        mut owners: Vec<String>,
-    ) -> anyhow::Result<()> {
-        owners.insert(0, site.to_owned());
-        let path = beside(folder, site, "requests");
-        let mut cluster = Cluster::new(folder.endpoints()?, survivors, Progress::open(&path, "request ids")?)?;
-        requests::restore(&self.manifest, &self.path, Some(&owners), None, &mut cluster)?;
-        cluster.progress.finish()
+    /// The one with the rows of the gathering whose first site that is.
+    pub fn of(&self, site: SiteId) -> &Self {
+        self.earlier.get(&site).unwrap_or(self)
     }
 
     /// The owners whose copies must stay closed until they have its [last writes](last_writes).
@@ -82,23 +96,50 @@ impl Backup {
         self.manifest.last_writes.contains_key(placement.site_name(lost)) && placement.can_be_continued(part)
     }
 
-    /// Does that, and then settles the request ids that are later than some copy: either all their rows are there now, or they stay
-    /// in doubt, also in any backup of the heir. The heir of a site that retired earlier is given those of that site's ids whose rows
-    /// come from this backup, since their receipts are gone.
+    /// Loads all that the lost sites have left unaccepted. `uncopied` is what had no copy, and `earlier` the same for each of the
+    /// [earlier gatherings](Placement::earlier_gatherings). Each keeps its own progress, so that nothing is loaded twice.
     ///
-    /// Returns how many rows cannot be loaded, because their table has been dropped or rewritten.
-    pub fn continue_copies(
+    /// Returns how many last writes cannot be loaded, because their table has been dropped or rewritten.
+    pub fn load_all(&self, to: &Target, uncopied: &Wanted, earlier: Vec<Wanted>) -> anyhow::Result<u64> {
+        let (sites, placement) = (to.lost_sites(), &to.placement);
+        let progress = self.resume(to, sites[0])?.map_err(|advice| anyhow!(advice))?;
+        let mut stranded = self.load_sites((to, &sites), uncopied, &[], progress)?;
+        for (gathering, all) in placement.earlier_gatherings().zip(earlier) {
+            let (first, mut wanted, mut unsure) = (gathering.sites[0], Vec::new(), Vec::new());
+            let backup = self.of(first);
+            for rows in all {
+                // Their heir has been lost too, or the backup is the heir's. It has them as far as they had been loaded.
+                let have_come = uncopied.contains(&rows) && self.has_any(&rows, &to.file(first, "rows"))?;
+                if backup.manifest.incomplete.contains(&rows.1) || have_come && self.earlier.contains_key(&first) {
+                    unsure.push(rows.1);
+                } else if !have_come {
+                    wanted.push(rows);
+                }
+            }
+            match backup.resume(to, first)? {
+                Ok(progress) => stranded += backup.load_sites((to, &gathering.sites), &wanted, &unsure, progress)?,
+                Err(advice) => {
+                    note!("warning: nothing more of {} is loaded, since {advice}.", placement.site_name(first))
+                }
+            }
+        }
+        Ok(stranded)
+    }
+
+    /// Does that for `sites` that were gathered together. Of the `unsure` owners, more than the `wanted` rows had no copy.
+    fn load_sites(
         &self,
-        folder: &Folder,
-        survivors: Topology,
-        site: &str,
-        placement: &Placement,
+        (to, sites): (&Target, &[SiteId]),
+        wanted: &Wanted,
+        unsure: &[String],
+        progress: Progress,
     ) -> anyhow::Result<u64> {
-        let mut cluster = self.resume(folder, survivors, site)?;
+        let (mut cluster, placement) = (to.cluster(progress)?, &to.placement);
         let lost = super::list(self.manifest.last_writes.keys());
         let files = Vec::from_iter(self.manifest.last_writes.values().map(|(file, _)| self.path.join(file)));
-        let last_writes::Restored { loaded, mended, stranded } = last_writes::restore(&files, placement, &cluster)
-            .with_context(|| format!("cannot load the last writes of {lost}"))?;
+        let Restored { loaded, mended, stranded, torn } =
+            last_writes::restore(&files, &self.manifest.gaps, placement, &cluster)
+                .with_context(|| format!("cannot load the last writes of {lost}"))?;
         if mended > 0 {
             say!(
                 "Kept {mended} rows as an administrator has mended them, in place of the last writes of {lost}. \
@@ -108,40 +149,30 @@ impl Backup {
         if loaded > 0 {
             say!("Loaded {loaded} writes of {lost} that its copies lacked from the backup.");
         }
-        let settle = |record: &[u8]| {
-            let Provenance { site, parts, position, doubt: None } = Provenance::of(record)? else { return None };
-            let lacks_it = |cut: Cut| cut.has_copy && !position.is_some_and(|it| cut.covers(it));
-            let is_loaded = |&part: &(LayoutId, OwnerId)| {
-                placement.spec().losses().any(|loss| placement.cut(loss.site, part).is_some_and(|it| !it.has_copy))
-                    && !self.manifest.lacking.contains(placement.owner_name(part.1))
-            };
-            let was_retired = placement.is_retired(site) && placement.spec().losses().all(|loss| loss.site != site);
-            let is_vouched_for = was_retired && parts.iter().any(is_loaded);
-            let mut lacking = parts.into_iter().filter(|&it| placement.cut(site, it).is_some_and(lacks_it)).peekable();
-            if lacking.peek().is_none() {
-                return is_vouched_for.then(|| record.to_vec());
-            }
-            let after = self.manifest.last_writes.get(placement.site_name(site)).and_then(|it| it.1.parse().ok());
-            let is_whole = position > after
-                && lacking.all(|part| self.continues(placement, site, part) && !stranded.contains_key(&part));
-            let doubt = (!is_whole).then_some(Doubt::AtHeir);
-            Some(Provenance::replace(record, |it| doubt.map(|_| Provenance { doubt, ..it })))
-        };
-        requests::restore(&self.manifest, &self.path, None, Some(&settle), &mut cluster)?;
-        Ok(stranded.values().sum())
+        let rise = placement.highest_version_floor().max(Lineage::VERSION_STEP);
+        let outcome = self.load(&mut cluster, &to.file(sites[0], "rows"), wanted, rise);
+        let is_loaded =
+            |owner: &str| outcome.is_ok() && self.manifest.lacking.iter().chain(unsure).all(|it| it != owner);
+        let settled = self.settle_request_ids((placement, sites), &torn, is_loaded, &mut cluster);
+        outcome.and(settled).map(|()| stranded)
     }
 
-    fn resume(&self, folder: &Folder, survivors: Topology, site: &str) -> anyhow::Result<Cluster> {
-        let path = beside(folder, site, "progress");
-        let progress = Progress::open(&path, &self.manifest.position).map_err(|error| {
-            let advice = format!(
+    /// Gives advice instead if the progress is that of another backup.
+    fn resume(&self, to: &Target, site: SiteId) -> anyhow::Result<Result<Progress, String>> {
+        let (path, end) = (to.file(site, "progress"), self.manifest.ends.get(to.placement.site_name(site)));
+        match Progress::open(&path, end.unwrap_or(&self.manifest.position)) {
+            Err(error) if error.is::<CannotResume>() => Ok(Err(format!(
                 "rows may have been loaded from another backup. To use this one, delete them at the heir after \
                  `SET {USE_UNACCEPTED_ROWS} = on`, and then remove {}",
                 path.display()
-            );
-            if error.is::<CannotResume>() { anyhow!(advice) } else { error }
-        })?;
-        Cluster::new(folder.endpoints()?, survivors, progress)
+            ))),
+            progress => progress.map(Ok),
+        }
+    }
+
+    fn has_any(&self, (table, owner): &(String, String), scratch: &Path) -> anyhow::Result<bool> {
+        let Some(table) = self.manifest.tables.iter().find(|it| is_named(&it.name, table)) else { return Ok(false) };
+        Ok(self.rows_of(table, &[owner.as_bytes()], scratch)?.metadata()?.len() > 0)
     }
 
     /// Loads each of `wanted`, a table with an owner, unless an earlier run has. The progress file is kept for that reason.
@@ -150,16 +181,7 @@ impl Backup {
     /// tried again for as long as any is taken: a row's parent may be further down its own table.
     ///
     /// Every version in those tables first rises by `version_step`, which must take it past all that the lost site can have given.
-    pub fn load(
-        &self,
-        folder: &Folder,
-        survivors: Topology,
-        site: &str,
-        wanted: &[(String, String)],
-        version_step: u64,
-    ) -> anyhow::Result<()> {
-        let beside = |extension: &str| beside(folder, site, extension);
-        let mut cluster = self.resume(folder, survivors, site)?;
+    fn load(&self, cluster: &mut Cluster, scratch: &Path, wanted: &Wanted, version_step: u64) -> anyhow::Result<()> {
         let present = cluster.schema()?;
         let owners_in = |table: &Table| {
             let names = present.tables.iter().filter(|now| is_same(table, now)).chain([table]).map(|it| &it.name);
@@ -187,10 +209,9 @@ impl Backup {
         loop {
             let (mut unfinished, mut rejections, mut has_loaded) = (Vec::new(), Vec::new(), false);
             for table in waiting {
-                let (name, rows) = (&table.name, self.rows_of(table, &owners_in(table), &beside("rows"))?);
-                let loaded = self
-                    .load_table(table, &present, rows, &mut cluster)
-                    .with_context(|| format!("cannot load {name}"))?;
+                let (name, rows) = (&table.name, self.rows_of(table, &owners_in(table), scratch)?);
+                let loaded =
+                    self.load_table(table, &present, rows, cluster).with_context(|| format!("cannot load {name}"))?;
                 say!("Loaded {} rows of {name} from the backup.", loaded.rows);
                 has_loaded |= loaded.rows > 0;
                 if let Some(rejected) = loaded.rejections() {
@@ -199,7 +220,7 @@ impl Backup {
                 }
             }
             if unfinished.is_empty() {
-                return self.require_none_renamed(&present.tables, wanted, &beside("rows"));
+                return self.require_none_renamed(&present.tables, wanted, scratch);
             }
             let advice = "Mend what they need, or leave out --backup to go on without them";
             ensure!(has_loaded, "all the other rows are loaded, but not these. {advice}.\n{}", rejections.join("\n"));
@@ -336,10 +357,6 @@ impl Backup {
         std::fs::remove_file(scratch)?;
         Ok(file)
     }
-}
-
-fn beside(folder: &Folder, site: &str, extension: &str) -> PathBuf {
-    folder.endpoints_file().with_file_name(format!("retire-{site}.{extension}"))
 }
 
 fn is_same(one: &Table, other: &Table) -> bool {

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::{
-    Heirs, Lineage, OwnerId, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
+    Heirs, OwnerId, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
 };
 use tidemark_harness::Topology;
 use tidemark_plan::Cluster;
 
-use super::from_backup::Backup;
+use super::from_backup::{Backup, Target};
 use super::losses::Losses;
 use super::{Arguments, POLL_INTERVAL, appointing, find_silent, indexes, list, moved_rows};
 use crate::commands::apply::standing::Standing;
@@ -264,11 +264,11 @@ impl Job {
         let is_ours = outlook.step != Some(RetirementStep::Seal) && earlier.clone().any(is_named);
         let Some(earlier) = earlier.next().filter(|_| !is_ours) else { return Ok(()) };
         ensure!(outlook.step == Some(RetirementStep::Seal), "the retirement of {earlier} must be finished first");
-        let losses = Losses::of(placement.spec(), &outlook.standing, None);
+        let backup = self.backup.as_ref().zip(placement.spec().loss.as_ref()).map(|(it, loss)| it.of(loss.site));
+        let backup = backup.filter(|_| placement.gatherings().next().is_some());
+        let losses = Losses::of(placement.spec(), &outlook.standing, backup);
         if !losses.is_empty() {
-            say!(
-                "The rows that {earlier} has left have yet to be accepted. Retiring {sites} accepts them as they are."
-            );
+            say!("The rows that {earlier} has left have yet to be accepted. Retiring {sites} accepts them too.");
             losses.show();
             ensure!(arguments.accept || !arguments.yes, "that needs --accept, which also covers the rows of {sites}");
         }
@@ -348,20 +348,8 @@ impl Job {
 
     /// Loads the rows that no site had a copy of, and makes sure that those which may be incomplete break no constraint.
     async fn mend(&self, outlook: &Outlook, losses: &Losses, may_accept: bool) -> anyhow::Result<()> {
-        let placement = outlook.standing.in_force.placement.clone();
-        let stranded = self
-            .with_backup(outlook, move |it, folder, survivors, site| {
-                it.continue_copies(folder, survivors, site, &placement)
-            })
-            .await?;
-        if !losses.uncopied.is_empty() {
-            let wanted = losses.uncopied.clone();
-            let rise = outlook.standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);
-            self.with_backup(outlook, move |it, folder, survivors, site| {
-                it.load(folder, survivors, site, &wanted, rise)
-            })
-            .await?;
-        }
+        let (uncopied, earlier) = (losses.uncopied.clone(), Losses::uncopied_earlier(&outlook.standing));
+        let stranded = self.with_backup(outlook, move |it, to| it.load_all(to, &uncopied, earlier)).await?;
         if !losses.older.is_empty() {
             let survivors = self.topology(outlook)?;
             let breaches = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
@@ -380,31 +368,24 @@ impl Job {
     }
 
     async fn load_request_ids(&self, outlook: &Outlook) -> anyhow::Result<()> {
-        let placement = &outlook.standing.in_force.placement;
-        let owners_of = |loss: &tidemark_base::Loss| {
-            Vec::from_iter(loss.holders.keys().map(|key| key.1).chain([placement.owner_of(loss.site)]))
-        };
-        let owners =
-            placement.spec().losses().flat_map(owners_of).map(|owner| placement.owner_name(owner).to_owned()).collect();
-        self.with_backup(outlook, |it, folder, survivors, site| it.load_request_ids(folder, survivors, site, owners))
-            .await
+        self.with_backup(outlook, Backup::load_request_ids).await
     }
 
-    /// Does `work`, which blocks, if there is a backup. It is given the survivors, and the name of the first lost site.
+    /// Does `work`, which blocks, if there is a backup.
     async fn with_backup<T: Default + Send + 'static>(
         &self,
         outlook: &Outlook,
-        work: impl FnOnce(&Backup, &Folder, Topology, &str) -> anyhow::Result<T> + Send + 'static,
+        work: impl FnOnce(&Backup, &Target) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         let placement = &outlook.standing.in_force.placement;
-        let Some((backup, loss)) = self.backup.clone().zip(placement.spec().loss.as_ref()) else {
+        let Some(backup) = self.backup.clone().filter(|_| placement.spec().loss.is_some()) else {
             return Ok(T::default());
         };
-        let (folder, survivors, site) =
-            (self.folder.clone(), self.topology(outlook)?, placement.site_name(loss.site).to_owned());
+        let target =
+            Target { folder: self.folder.clone(), survivors: self.topology(outlook)?, placement: placement.clone() };
         // The runtime would wait for a blocking task of its own, even after `--timeout`. The work may be cut short at any point.
         let (done, outcome) = tokio::sync::oneshot::channel();
-        std::thread::spawn(move || done.send(work(&backup, &folder, survivors, &site)));
+        std::thread::spawn(move || done.send(work(&backup, &target)));
         outcome.await.context("the loading of the backup has broken off")?
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{OwnerId, Placement, PlacementSpec};
+use tidemark_base::{Gathering, OwnerId, Placement, PlacementSpec};
 
 use super::from_backup::Backup;
 use crate::commands::apply::standing::Standing;
@@ -76,6 +76,26 @@ impl Losses {
             }
         }
         losses
+    }
+
+    /// For each of the [earlier gatherings](Placement::earlier_gatherings), the tables and owners of which it found no copy.
+    pub fn uncopied_earlier(standing: &Standing) -> Vec<Vec<(String, String)>> {
+        let placement = &standing.in_force.placement;
+        let of_gathering = |gathering: &Gathering| {
+            let mut uncopied = Vec::new();
+            for (table, &layout) in &standing.layouts {
+                for (owner, name) in placement.owners().map(|it| (it, placement.owner_name(it))) {
+                    let mut cuts = gathering.sites.iter().filter_map(|&site| placement.cut(site, (layout, owner)));
+                    if cuts.next().is_some_and(|it| !it.has_copy)
+                        && standing.homes.get(table).is_none_or(|it| it == name)
+                    {
+                        uncopied.push((table.clone(), name.to_owned()));
+                    }
+                }
+            }
+            uncopied
+        };
+        placement.earlier_gatherings().map(of_gathering).collect()
     }
 
     /// Whether there is nothing that the operator must accept.

@@ -15,6 +15,7 @@ mod job;
 mod losses;
 pub mod moved_rows;
 mod preview;
+mod request_ids;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -22,12 +23,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use tidemark_base::{Heirs, Stage};
+use tidemark_base::{Heirs, SiteId, Stage};
 
 use self::from_backup::Backup;
 use self::job::Job;
 use super::apply::standing::leaders;
-use crate::commands::backup::continuous::lost_port::{extract_sites, extracted_folder, note_copies, note_of_copies};
+use crate::commands::backup::continuous::copy_ends::{note_copies, note_of_copies};
+use crate::commands::backup::continuous::lost_port::{extract_sites, remove_extracted};
 use crate::local::{Folder, FolderArgument};
 use crate::output::say;
 use crate::survey::Roster;
@@ -86,7 +88,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let unchanged = || format!("cannot retire {names}; nothing has been changed");
     let (lost, live) = sort_out(&folder, arguments.heirs().with_context(unchanged)?).await.with_context(unchanged)?;
     forget_earlier_outages(&folder, &lost).await.with_context(unchanged)?;
-    let mut extracted = Scratch { path: extracted_folder(&folder, lost.keys()), is_kept: false };
+    let mut extracted = Extracted { dir: folder.path.clone(), is_kept: lost.is_empty() };
     let backup = arguments.open_backup(&folder, &lost).await.with_context(unchanged)?;
     let turns =
         [lost.clone()].into_iter().filter(|it| !it.is_empty()).chain(live.into_iter().map(|it| Heirs::from([it])));
@@ -108,7 +110,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "{sites} cannot hand over, and nothing has been changed. Bring it back, and run this again. If it is gone for good, \
              make sure that it is stopped, and add --lost to give up its last writes"
         );
-        (has_begun, extracted.is_kept) = (true, is_lost);
+        (has_begun, extracted.is_kept) = (true, extracted.is_kept || is_lost);
         let outcome = tokio::time::timeout_at(deadline, job.carry_out(arguments.accept, turns.peek().is_none())).await;
         let outcome =
             outcome.with_context(|| format!("it has not ended within {}s", arguments.timeout.unwrap_or(0))).flatten();
@@ -126,26 +128,23 @@ async fn forget_earlier_outages(folder: &Folder, lost: &Heirs) -> anyhow::Result
     for site in lost.keys() {
         let note = note_of_copies(&folder.path, site);
         if note.exists() && job::ask_others(folder, lost).await?.1.aim.placement.site_named(site).is_some() {
-            let rows = extracted_folder(folder, lost.keys());
-            if rows.exists() {
-                std::fs::remove_dir_all(rows)?;
-            }
+            remove_extracted(&folder.path)?;
             std::fs::remove_file(note)?;
         }
     }
     Ok(())
 }
 
-/// A folder that is removed when this is dropped, unless it is kept for the next run.
-struct Scratch {
-    path: PathBuf,
+/// What has been extracted into `dir` is removed when this is dropped, unless it is kept for the next run.
+struct Extracted {
+    dir: PathBuf,
     is_kept: bool,
 }
 
-impl Drop for Scratch {
+impl Drop for Extracted {
     fn drop(&mut self) {
         if !self.is_kept {
-            let _ = std::fs::remove_dir_all(&self.path);
+            let _ = remove_extracted(&self.dir);
         }
     }
 }
@@ -168,24 +167,39 @@ impl Arguments {
     }
 
     async fn open_backup(&self, folder: &Folder, lost: &Heirs) -> anyhow::Result<Option<Arc<Backup>>> {
-        let Some(mut path) = self.backup.clone() else {
+        let named = Vec::from_iter(lost.keys().cloned());
+        let open = |path: &PathBuf| {
+            let backup = Backup::open(path, self.sites.iter(), self.other_cluster)?;
+            if !self.other_cluster {
+                backup.require_same_cluster(folder)?;
+            }
+            anyhow::Ok(backup)
+        };
+        let Some(url) = self.backup.as_ref().and_then(|it| it.to_str()).filter(|it| it.contains("://")) else {
             // A later run may be given the URL.
             if !lost.is_empty() && folder.roster()?.cluster.settings.backup.is_some() {
-                let aim = job::ask_others(folder, lost).await?.1.aim;
-                note_copies(folder, &Vec::from_iter(lost.keys().cloned()), &aim.placement).await?;
+                note_copies(folder, &named, &job::ask_others(folder, lost).await?.1).await?;
             }
-            return Ok(None);
+            return Ok(self.backup.as_ref().map(open).transpose()?.map(Arc::new));
         };
-        if let Some(url) = path.to_str().filter(|it| it.contains("://")) {
-            if lost.is_empty() {
-                return Ok(None);
-            }
-            let (sites, aim) = (lost.keys().cloned().collect(), job::ask_others(folder, lost).await?.1.aim);
-            path = extract_sites(url, self.key_file.clone(), folder, sites, &aim.placement).await?;
+        if lost.is_empty() {
+            return Ok(None);
         }
-        let backup = Backup::open(&path, self.sites.iter(), self.other_cluster)?;
-        if !self.other_cluster {
-            backup.require_same_cluster(folder)?;
+        let standing = job::ask_others(folder, lost).await?.1;
+        let aim = &standing.aim.placement;
+        let extract = async |sites: Vec<SiteId>| {
+            let sites = sites.into_iter().map(|it| aim.site_name(it).to_owned()).collect();
+            let path = extract_sites((url, self.key_file.clone()), folder, sites, named.clone(), &standing).await?;
+            path.as_ref().map(open).transpose()
+        };
+        // Every site whose rows are unaccepted is read, named or not, together with those that it is gathered with.
+        let mut sites = Vec::from_iter(named.iter().filter_map(|it| aim.site_named(it)).chain(aim.sealed_sites()));
+        if sites.is_empty() {
+            sites.extend(aim.spec().losses().map(|loss| loss.site));
+        }
+        let Some(mut backup) = extract(sites.clone()).await? else { return Ok(None) };
+        for earlier in standing.in_force.placement.gatherings().filter(|it| !sites.contains(&it.sites[0])) {
+            backup.earlier.extend(extract(earlier.sites.clone()).await?.map(|it| (earlier.sites[0], it)));
         }
         Ok(Some(Arc::new(backup)))
     }

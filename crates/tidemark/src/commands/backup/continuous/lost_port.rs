@@ -5,93 +5,106 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tidemark_archive::{Bucket, Inventory};
-use tidemark_base::{Format, Fragment, Placement, Position, SiteId, Stage, encoding};
+use tidemark_base::{Format, Fragment, LayoutId, OwnerId, Placement, Position, SiteId};
 
+use super::copy_ends::{Stalled, note_copies, noted};
 use super::extract::{Wanted, extract};
 use super::point::shown;
+use crate::commands::apply::standing::Standing;
 use crate::commands::backup::last_writes::LastWrites;
 use crate::commands::backup::manifest::SUMS;
 use crate::local::Folder;
 use crate::output::note;
-use crate::survey::ask_each;
 
-/// A lost site has been silent for twice this. A copy that is newer does not wait for it, as on a backedge with no fence.
-const STALLED_MS_MIN: u64 = 1500;
-
-/// The lost sites that a copy waits for, and how far it is complete.
-type Stalled = (Vec<String>, Position);
-
-/// Where the rows of these sites are extracted to. They are not encrypted there, so it goes as soon as no run can need it.
-pub fn extracted_folder<'a>(folder: &Folder, sites: impl Iterator<Item = &'a String>) -> PathBuf {
-    folder.path.join(format!("retire-{}.backup", Vec::from_iter(sites.map(String::as_str)).join("-")))
-}
-
-/// Says how far the copies of `site` went when it was about to be removed.
-pub fn note_of_copies(dir: &Path, site: &str) -> PathBuf {
-    dir.join(format!("retire-{site}.copied"))
-}
-
-/// If `aim` lacks all the `sites`, an earlier run has removed them. Its folder is then used again, so that all runs load the same rows.
-pub async fn extract_sites(
-    url: &str,
-    key_file: Option<PathBuf>,
-    folder: &Folder,
-    sites: Vec<String>,
-    aim: &Placement,
-) -> anyhow::Result<PathBuf> {
-    let out = extracted_folder(folder, sites.iter());
-    let (unremoved, survivors): (BTreeSet<_>, BTreeSet<_>) =
-        aim.sites().map(|site| aim.site_name(site).to_owned()).partition(|site| sites.contains(site));
-    if unremoved.is_empty() && out.join(SUMS).exists() {
-        return Ok(out);
+/// The extracted rows are not encrypted, so they go as soon as no run can need them.
+pub fn remove_extracted(dir: &Path) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(dir)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(|it| it.starts_with("retire-") && it.ends_with(".backup")) {
+            std::fs::remove_dir_all(entry.path())?;
+        }
     }
-    let is_lost = |&site: &_| unremoved.contains(aim.site_name(site));
+    Ok(())
+}
+
+/// The rows of the `sites` are gathered together. `named` are the lost sites that the operator has named. Any other is passed over
+/// if it has saved nothing, and there is no folder if none is left.
+///
+/// If an earlier run has removed them all, its folder is used again, so that all runs load the same rows.
+pub async fn extract_sites(
+    (url, key_file): (&str, Option<PathBuf>),
+    folder: &Folder,
+    mut sites: BTreeSet<String>,
+    named: Vec<String>,
+    standing: &Standing,
+) -> anyhow::Result<Option<PathBuf>> {
+    let (aim, dir) = (standing.aim.placement.clone(), folder.path.clone());
+    let out = dir.join(format!("retire-{}.backup", Vec::from_iter(sites.iter().map(String::as_str)).join("-")));
+    if sites.iter().all(|it| aim.site_named(it).is_none()) && out.join(SUMS).exists() {
+        return Ok(Some(out));
+    }
+    let is_lost = |&site: &SiteId| named.iter().any(|it| it == aim.site_name(site));
+    let mut survivors =
+        BTreeSet::from_iter(aim.sites().filter(|it| !is_lost(it)).map(|it| aim.site_name(it).to_owned()));
     let owners = aim.owners().filter(|&owner| aim.writers(owner).iter().all(is_lost));
-    let owners = owners.chain(aim.spec().losses().flat_map(|loss| loss.holders.keys()).map(|&(_, owner)| owner));
-    let owners = Vec::from_iter(owners.map(|owner| aim.owner_name(owner).to_owned()));
-    let may_close = note_copies(folder, &sites, aim).await? >= Format::ELEVEN;
+    let closed = aim.spec().losses().flat_map(|loss| loss.holders.keys().chain(&loss.earlier));
+    let owners = Vec::from_iter(owners.chain(closed.map(|it| it.1)).map(|owner| aim.owner_name(owner).to_owned()));
+    let may_close = note_copies(folder, &named, standing).await? >= Format::ELEVEN;
     let (url, history) = (url.to_owned(), folder.cluster_id()?.context("the cluster has no id")?);
-    let (dir, aim) = (folder.path.clone(), aim.clone());
+    let is_changing = standing.unfinished.is_some() || aim.sealed_sites().next().is_some();
     let work = move || {
         let bucket = Bucket::open(&url, key_file)?;
         let mut inventory = Inventory::take(&bucket, &history)?;
         let end_of = |site: &String| inventory.reached_by(site, Position::MAX);
+        sites.retain(|it| named.contains(it) || end_of(it).is_some());
+        if sites.is_empty() {
+            return Ok(None);
+        }
+        // A site that is joining cannot begin to save before the retirement has gathered the rows.
+        survivors.retain(|it| !is_changing || end_of(it).is_some());
         let (mut lost, mut with_request_ids) = (BTreeMap::new(), true);
-        let (mut last_writes, mut ahead_of_copies) = (BTreeMap::new(), BTreeSet::new());
+        let (mut last_writes, mut ahead_of_copies, mut left_behind) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
         for name in &sites {
             let saved = end_of(name).with_context(|| format!("{url} has nothing from this cluster's {name}"))?;
             let site = aim.site_ever_named(name).context("there is no such site")?;
-            let noted = std::fs::read(note_of_copies(&dir, name)).ok();
-            let copies: Option<Vec<Vec<Stalled>>> = noted.and_then(|it| encoding::decode(&it).ok());
-            with_request_ids &= copies.is_some();
+            let (copies, parts) = noted(&dir, name).unzip();
+            // Before format 11 no id can be left in doubt.
+            with_request_ids &= copies.is_some() || may_close;
             // An earlier release does not tell a group's writers apart. Its copy is taken to end where the first of them did.
             let is_own = |(writers, _): &&Stalled| writers.iter().min_by_key(|it| end_of(it)) == Some(name);
             let end_at = |of_node: &Vec<Stalled>| of_node.iter().filter(is_own).map(|it| it.1.min(saved)).min();
             let ends = BTreeSet::from_iter(copies.iter().flatten().filter_map(end_at));
-            let [least, furthest] =
-                [ends.first(), ends.last().filter(|&&it| it != Position::MIN)].map(|end| end.copied().unwrap_or(saved));
+            let furthest = ends.last().copied().filter(|&it| it != Position::MIN).unwrap_or(saved);
+            let known = parts.iter().flatten().map(|(_, end)| end).filter(|&&it| it != Position::MIN);
+            let least =
+                known.chain(&ends).fold(if parts.is_some() { saved } else { Position::MIN }, |one, &it| one.min(it));
 
-            let mut ahead = LastWrites { placement: &aim, site, between: (furthest, saved) }.fragments(&inventory)?;
-            ahead.retain(|&it| has_copy(&aim, site, it));
-            let stays_closed = |&it: &Fragment| match unremoved.contains(name) {
-                true => may_close,
-                false if aim.can_be_continued(it.placed_as()) => may_close,
-                false => aim.loss_of_rows(it).is_some_and(|loss| loss.outrun.contains(&aim.key_of(it))),
+            let end_of_part = |part @ (layout, owner): (LayoutId, OwnerId)| match &parts {
+                _ if has_no_copy(&aim, site, part) => Position::MAX,
+                Some(ends) => *ends.get(&part).or(ends.get(&(layout.unless_named(), owner))).unwrap_or(&Position::MAX),
+                None => Position::MIN,
             };
-            // Or else a later request id would say of a transaction that it is there, although a copy that is open lacks it.
-            let position = if ahead.iter().all(stays_closed) { saved } else { furthest };
-            if position == saved {
-                ahead_of_copies.extend(ahead.iter().map(|it| aim.owner_name(it.owner).to_owned()));
-            } else {
+            let writes = LastWrites { placement: &aim, site, between: (least, saved) };
+            let ahead = writes.beyond(&inventory, parts.iter().flatten().map(|(&part, _)| part), end_of_part)?;
+            let stays_closed = |part| match aim.has_site(site) || aim.can_be_continued(part) {
+                true => may_close,
+                false => aim.spec().losses().any(|loss| loss.outrun.contains(&aim.key_of(Fragment::any_of(part)))),
+            };
+            let (closed, open): (Vec<_>, Vec<_>) = ahead.into_iter().partition(|&(part, _)| stays_closed(part));
+            // Or else the rows without a copy would have later transactions than a copy that is open.
+            let position = if open.iter().all(|&(_, (_, last))| last <= furthest) { saved } else { furthest };
+            if position < saved {
                 note!(
                     "warning: the backup of {name} goes on to {}, past the other sites' copies. Only what is up to {} is \
                      loaded, since {}. `tidemark restore URL --table` shows the rest.",
                     shown(saved),
                     shown(position),
-                    if may_close { "the first run had no --backup" } else { "the cluster has yet to be upgraded" }
+                    if may_close { "the first run had no --backup URL" } else { "the cluster has yet to be upgraded" }
                 );
             }
-            last_writes.insert(name, LastWrites { placement: &aim, site, between: (least, position) });
+            ahead_of_copies.extend(closed.iter().map(|(part, _)| aim.owner_name(part.1).to_owned()));
+            left_behind.extend(open.iter().map(|((layout, owner), it)| (site.0, layout.0, owner.0, it.0.to_string())));
+            last_writes.insert(name, LastWrites { between: (least, position), ..writes });
             lost.insert(name.clone(), position);
         }
         // What a copy has of one member's may have replaced what it lacks of another's.
@@ -107,62 +120,23 @@ pub async fn extract_sites(
         let mut manifest = extract(&bucket, &choice, &wanted, &out)?;
         for (name, writes) in last_writes.into_iter().filter(|(_, it)| may_close && it.between.0 < it.between.1) {
             let file = format!("last-writes-{}.txt", writes.site.0);
-            writes.save(&inventory, &out.join(&file))?;
-            manifest.last_writes.insert(name.clone(), (file, writes.between.0.to_string()));
+            let (after, gap) = writes.save(&inventory, &out.join(&file))?;
+            manifest.last_writes.insert(name.clone(), (file, after.to_string()));
+            manifest.gaps.extend(gap);
         }
-        manifest.ahead_of_copies = ahead_of_copies;
+        (manifest.ahead_of_copies, manifest.left_behind) = (ahead_of_copies, left_behind);
         manifest.seal(&out)?;
-        Ok(out)
+        Ok(Some(out))
     };
     let (done, outcome) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || done.send(work()));
     outcome.await?
 }
 
-fn has_copy(placement: &Placement, lost: SiteId, rows: Fragment) -> bool {
-    match placement.has_site(lost) {
-        true => placement.holding(lost, rows).is_some_and(|it| !it.audience.is_empty()),
-        false => placement.loss_of_rows(rows).is_some_and(|it| !it.holders[&placement.key_of(rows)].is_empty()),
-    }
-}
-
-/// Notes each surviving node's stalled copies, which no longer tell how far they go once the lost `sites` have been removed.
-/// Returns the format that is in force.
-pub async fn note_copies(folder: &Folder, sites: &[String], aim: &Placement) -> anyhow::Result<Format> {
-    let roster = folder.roster()?;
-    let survivors = roster.members.iter().filter(|member| !sites.contains(&member.site));
-    let statuses =
-        ask_each(survivors, |member| async move { Some((member.admin.status().await.ok()?, member.site)) }).await;
-    let format = statuses.iter().flatten().map(|(it, _)| it.core.format).max().unwrap_or_default();
-    let mut all = Vec::<Vec<Stalled>>::new();
-    // The copies of a site that is only starting may end anywhere, and so may one that a change is dropping.
-    let is_silent = |name: &String| !sites.contains(name) && statuses.iter().flatten().all(|(_, site)| site != name);
-    let mut changes = statuses.iter().flatten().filter_map(|(it, _)| it.core.placement.change.as_ref());
-    if roster.cluster.sites.iter().any(|site| is_silent(&site.name))
-        || changes.any(|it| (Stage::Fence..Stage::Settled).contains(&it.stage))
-    {
-        all.push(sites.iter().map(|site| (vec![site.clone()], Position::MIN)).collect());
-    }
-    for (status, _) in statuses.into_iter().flatten() {
-        let mut of_node = Vec::new();
-        for copy in status.core.copies.iter().filter(|it| it.lag_ms >= STALLED_MS_MIN) {
-            let through: Position = copy.complete_through.parse()?;
-            // One that is sealed, or is being filled, says nothing of the stream.
-            if through == Position::MIN {
-                continue;
-            }
-            if copy.awaited.is_empty() {
-                let writers = roster.cluster.writers(&copy.owner).into_iter().filter(|writer| sites.contains(writer));
-                of_node.push((writers.cloned().collect(), through));
-            }
-            for (writer, it) in copy.awaited.iter().filter(|(_, it)| it.lag_ms >= STALLED_MS_MIN) {
-                of_node.push((vec![writer.clone()], it.complete_through.parse()?));
-            }
-        }
-        all.push(of_node);
-    }
-    for site in sites.iter().filter(|site| aim.site_named(site).is_some()) {
-        std::fs::write(note_of_copies(&folder.path, site), encoding::encode(&all))?;
-    }
-    Ok(format)
+/// Whether that is known since the removal of the `lost` site, or no longer matters.
+fn has_no_copy(placement: &Placement, lost: SiteId, part: (LayoutId, OwnerId)) -> bool {
+    let key = placement.key_of(Fragment::any_of(part));
+    let is_unheld = || placement.spec().loss_with(key).is_none_or(|it| it.holders[&key].is_empty());
+    let cut = placement.cut(lost, part).filter(|_| placement.spec().loss.is_some());
+    !placement.has_site(lost) && cut.map_or_else(is_unheld, |it| !it.has_copy)
 }

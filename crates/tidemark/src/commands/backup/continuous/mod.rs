@@ -1,5 +1,6 @@
 //! `tidemark restore URL`: makes a new cluster from a continuous backup, as of any position that every site has saved.
 
+pub mod copy_ends;
 mod extract;
 pub mod lost_port;
 mod point;

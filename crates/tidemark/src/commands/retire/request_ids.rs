@@ -1,0 +1,105 @@
+//! Gives the heir a lost site's request ids from a backup.
+//!
+//! They come before any row, so that no request runs twice. The heir confirms only those that its copies cover. Each of the others
+//! is settled once the rows have been loaded: either all its writes are there now, or it stays in doubt, also in any backup of the heir.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::{Doubt, Fragment, LayoutId, OwnerId, Placement, Position, Provenance, SiteId};
+
+use super::from_backup::{Backup, Target};
+use crate::commands::backup::requests;
+use crate::commands::backup::restore::Cluster;
+use crate::commands::load::Progress;
+
+type Part = (LayoutId, OwnerId);
+
+impl Backup {
+    /// That does no harm if the heir has them already.
+    pub fn load_request_ids(&self, to: &Target) -> anyhow::Result<()> {
+        let placement = &to.placement;
+        let own = Vec::from_iter(placement.spec().losses().flat_map(|loss| loss.holders.keys().copied()));
+        let earlier = placement.earlier_gatherings().map(|it| (it.sites.clone(), Vec::from_iter(it.parts())));
+        for (sites, parts) in [(to.lost_sites(), own)].into_iter().chain(earlier) {
+            // A site may have become the heir of one of these after the backup.
+            let owners = sites.iter().map(|&site| placement.owner_of(site)).chain(parts.iter().map(|it| it.1));
+            let owners = Vec::from_iter(owners.map(|it| placement.owner_name(it).to_owned()));
+            let progress = Progress::open(&to.file(sites[0], "requests"), "request ids")?;
+            let (mut cluster, backup) = (to.cluster(progress)?, self.of(sites[0]));
+            let mark = |_: &str, record: &[u8]| {
+                let doubt = |it: &Provenance| it.doubt.or_else(|| backup.doubt_at_first(it, placement));
+                Some(Provenance::replace(record, |it| Some(Provenance { doubt: doubt(&it), ..it })))
+            };
+            requests::restore(&backup.manifest, &backup.path, Some(&owners), Some(&mark), &mut cluster)?;
+            cluster.progress.finish()?;
+        }
+        Ok(())
+    }
+
+    fn doubt_at_first(&self, provenance: &Provenance, placement: &Placement) -> Option<Doubt> {
+        let loss = placement.spec().losses().find(|loss| loss.site == provenance.site);
+        let has_no_copy = |&part: &Part| match placement.cut(provenance.site, part) {
+            Some(cut) => !cut.has_copy,
+            None => (loss.and_then(|it| it.holders.get(&placement.key_of(Fragment::any_of(part)))))
+                .is_some_and(Vec::is_empty),
+        };
+        match self.is_left_behind(provenance, placement) {
+            true => Some(Doubt::ForGood),
+            false => provenance.parts.iter().any(has_no_copy).then_some(Doubt::UntilLoaded),
+        }
+    }
+
+    /// Whether a copy that passes for whole may lack one of its writes.
+    fn is_left_behind(&self, Provenance { site, parts, position, .. }: &Provenance, placement: &Placement) -> bool {
+        let key = |part| placement.key_of(Fragment::any_of(part));
+        self.manifest.left_behind.iter().any(|(lost, layout, owner, from)| {
+            let part = (LayoutId(*layout), OwnerId(*owner));
+            *lost == site.0
+                && parts.iter().any(|&it| key(it) == key(part))
+                && placement.cut(*site, part).is_none_or(|cut| cut.covers(Position::MAX))
+                && *position >= from.parse().ok()
+        })
+    }
+
+    /// Comes after the rows of the lost `sites`. `torn` are the transactions of which a last write was left out. `is_loaded` says
+    /// whether all this backup's rows of an owner have been loaded where they had no copy.
+    ///
+    /// Those rows may be of a site that was lost long before. Its ids are settled too, if they come from its own backup.
+    pub(super) fn settle_request_ids(
+        &self,
+        (placement, sites): (&Placement, &[SiteId]),
+        torn: &BTreeSet<Position>,
+        is_loaded: impl Fn(&str) -> bool,
+        cluster: &mut Cluster,
+    ) -> anyhow::Result<()> {
+        let has_no_copy =
+            |&part: &Part| sites.iter().any(|&it| placement.cut(it, part).is_some_and(|cut| !cut.has_copy));
+        let is_back = |part: &Part| has_no_copy(part) && is_loaded(placement.owner_name(part.1));
+        let settle = |owner: &str, record: &[u8]| {
+            let provenance =
+                Provenance::of(record).filter(|it| it.doubt.is_none() && !self.is_left_behind(it, placement));
+            let Provenance { site, parts, position, .. } = provenance?;
+            let is_settled_apart = placement.gatherings().any(|it| it.sites.contains(&site));
+            let is_inherited = !is_settled_apart && placement.is_retired(site) && parts.iter().any(is_back);
+            let lacks =
+                |&part: &Part| placement.cut(site, part).is_some_and(|cut| !position.is_some_and(|it| cut.covers(it)));
+            let lacking = Vec::from_iter(parts.into_iter().filter(lacks));
+            if lacking.is_empty() {
+                return is_inherited.then(|| record.to_vec());
+            }
+            let is_own = self.trusts_names || placement.site_name(site) == owner;
+            if !is_own || !is_inherited && !sites.contains(&site) {
+                return None;
+            }
+            let after = self.manifest.last_writes.get(placement.site_name(site)).and_then(|it| it.1.parse().ok());
+            let has_all = position > after && position.is_some_and(|it| !torn.contains(&it));
+            let (uncopied, copied): (Vec<_>, Vec<_>) = lacking.into_iter().partition(has_no_copy);
+            if !copied.iter().all(|&part| has_all && self.continues(placement, site, part)) {
+                return Some(Provenance::replace(record, |it| Some(Provenance { doubt: Some(Doubt::AtHeir), ..it })));
+            }
+            // Otherwise a later run may load them.
+            uncopied.iter().all(is_back).then(|| Provenance::replace(record, |_| None))
+        };
+        requests::restore(&self.manifest, &self.path, None, Some(&settle), cluster).map(drop)
+    }
+}
