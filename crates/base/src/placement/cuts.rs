@@ -75,17 +75,17 @@ impl Placement {
         let key = self.listed(part);
         let losses = Vec::from_iter(self.spec.losses().filter(|it| it.holders.contains_key(&key)));
         let has_cut = |loss: &&Loss| {
-            // An earlier gathering has gone by one writer's stream, and may have taken a copy back in another's.
-            let may_be_behind = losses.len() > 1 && loss.spread.contains_key(&key);
-            loss.source(part).or(loss.source(key)).is_some()
-                && [key, part].iter().all(|&it| loss.follows_stream(it))
-                && !may_be_behind
+            loss.source(part).or(loss.source(key)).is_some() && [key, part].iter().all(|&it| loss.follows_stream(it))
         };
         let was_closed = self.spec.loss.as_ref().is_some_and(|first| first.earlier.contains(&key));
         let earlier = || self.earlier_gatherings().filter(|_| was_closed);
         let could_be = earlier().any(|it| it.continuable.contains(&key))
             && earlier().all(|it| !it.others.contains(&key) && !it.others.contains(&part));
-        (could_be || losses.first().is_some_and(|loss| !loss.is_whole(key))) && losses.iter().all(has_cut)
+        // An earlier gathering keeps all that living writers have sent. But of two lost ones', it may have taken a copy back in one.
+        let may_be_behind = losses.iter().filter(|loss| loss.spread.contains_key(&key)).count() > 1;
+        (could_be || losses.first().is_some_and(|loss| !loss.is_whole(key)))
+            && losses.iter().all(has_cut)
+            && !may_be_behind
     }
 
     /// Those whose rows were still unaccepted when a further site was lost, the latest first.

@@ -7,7 +7,7 @@ use anyhow::Context;
 use tidemark_archive::{Bucket, Inventory};
 use tidemark_base::{Format, Fragment, LayoutId, OwnerId, Placement, Position, SiteId};
 
-use super::copy_ends::{Stalled, note_copies, noted};
+use super::copy_ends::{Parts, Stalled, note_copies, noted};
 use super::extract::{Wanted, extract};
 use super::point::shown;
 use crate::commands::apply::standing::Standing;
@@ -70,15 +70,7 @@ pub async fn extract_sites(
             let (copies, parts) = noted(&dir, name).unzip();
             // Before format 11 no id can be left in doubt.
             with_request_ids &= copies.is_some() || may_close;
-            // An earlier release does not tell a group's writers apart. Its copy is taken to end where the first of them did.
-            let is_own = |(writers, _): &&Stalled| writers.iter().min_by_key(|it| end_of(it)) == Some(name);
-            let end_at = |of_node: &Vec<Stalled>| of_node.iter().filter(is_own).map(|it| it.1.min(saved)).min();
-            let ends = BTreeSet::from_iter(copies.iter().flatten().filter_map(end_at));
-            let furthest = ends.last().copied().filter(|&it| it != Position::MIN).unwrap_or(saved);
-            let known = parts.iter().flatten().map(|(_, end)| end).filter(|&&it| it != Position::MIN);
-            let least =
-                known.chain(&ends).fold(if parts.is_some() { saved } else { Position::MIN }, |one, &it| one.min(it));
-
+            let (least, furthest) = ends_of_copies(name, saved, (copies.as_deref(), parts.as_ref()), end_of);
             let end_of_part = |part @ (layout, owner): (LayoutId, OwnerId)| match &parts {
                 _ if has_no_copy(&aim, site, part) => Position::MAX,
                 Some(ends) => *ends.get(&part).or(ends.get(&(layout.unless_named(), owner))).unwrap_or(&Position::MAX),
@@ -131,6 +123,23 @@ pub async fn extract_sites(
     let (done, outcome) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || done.send(work()));
     outcome.await?
+}
+
+/// Where the copies of the lost site `name` end at the least, and at the survivor that has got furthest.
+fn ends_of_copies(
+    name: &String,
+    saved: Position,
+    (copies, parts): (Option<&[Vec<Stalled>]>, Option<&Parts>),
+    end_of: impl Fn(&String) -> Option<Position>,
+) -> (Position, Position) {
+    // An earlier release does not tell a group's writers apart. Its copy is taken to end where the first of them did.
+    let is_own = |(writers, _): &&Stalled| writers.iter().min_by_key(|it| end_of(it)) == Some(name);
+    let end_at = |of_node: &Vec<Stalled>| of_node.iter().filter(is_own).map(|it| it.1.min(saved)).min();
+    let ends = BTreeSet::from_iter(copies.into_iter().flatten().filter_map(end_at));
+    let furthest = ends.last().copied().filter(|&it| it != Position::MIN).unwrap_or(saved);
+    let known = parts.into_iter().flatten().map(|(_, end)| end).filter(|&&it| it != Position::MIN);
+    let least = known.chain(&ends).fold(if parts.is_some() { saved } else { Position::MIN }, |one, &it| one.min(it));
+    (least, furthest)
 }
 
 /// Whether that is known since the removal of the `lost` site, or no longer matters.
