@@ -32,7 +32,7 @@ stalled before a handover began, a row that was deleted in between can come back
 - A dropped copy to which the port had stopped sending. Its end is known as a record's number, and the backup has only positions. Replaying everything could undo deletions that the backup lacks.
 - A group that has lost two writers, [and then a holder](third_loss_keeps_out_groups_saved_writes.md) during the gathering.
 
-If the first run had no `--backup`, whole copies are open already. A row of over 32 MiB is more than one value of SQL may be, and was not tried. Deletions within a gap of the backup are missed.
+If the first run had no `--backup`, whole copies are open already. [Rows of over 32 MiB](wide_last_write_stops_retire.md) and [deletions within a gap](pruned_backup_drops_last_deletions.md) came later.
 
 **Test:** `retire_leaves_out_saved_writes_of_cut_off_port.py`, now with a group, deletions, a cascade, a unique index, bases during the cut, a request id, and a row mended between two runs.
 `retire_leaves_lagging_copy_behind_backup.py` has the same mistake where only one holder was behind.

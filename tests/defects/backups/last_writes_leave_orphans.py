@@ -3,7 +3,7 @@
 Class: wrong
 Promise: docs/tables.md: a key that includes the owner column always works. O35.
 Cause: `tidemark.restore_writes` checks no foreign key, and the mending tries only UNIQUE, NOT NULL and CHECK.
-Right outcome: nothing is accepted, or the key is NOT VALID. With `control`, the first run has --backup.
+Right outcome: nothing is accepted until the orphans have parents. With `control`, the first run has --backup.
 """
 
 import sys
@@ -18,7 +18,11 @@ BOOK, CANCEL = "INSERT INTO bookings VALUES ('B', {0}, {0})", "DELETE FROM saili
 with lost_after(BOOK.format(1), CANCEL.format(2)) as (folder, sites, url):
     must(folder, *RETIRE, *["--backup", url] * ("control" in sys.argv))
     mends = [patiently(sites["A"], UNACCEPTED + it) for it in (CANCEL.format(1), BOOK.format(2))]
-    code = tidemark(folder, *RETIRE, "--backup", url, "--accept").returncode
-    orphans = patiently(sites["A"], ORPHANS)
-    valid = patiently(sites["A"], "SELECT convalidated FROM pg_constraint WHERE contype = 'f'")
-verdict(code == 0 and orphans != [] and valid == [(True,)], f"mends got {mends}, retire {code}; orphans {orphans}, valid {valid}")
+    first = tidemark(folder, *RETIRE, "--backup", url, "--accept")
+    orphans, named = patiently(sites["A"], ORPHANS), first.stderr.count("has no parent")
+    patiently(sites["A"], UNACCEPTED + "INSERT INTO sailings VALUES ('B', 1), ('B', 2) ON CONFLICT DO NOTHING")
+    must(folder, *RETIRE, "--backup", url, "--accept")
+verdict(
+    named != len(orphans) or bool(first.returncode) != bool(orphans),
+    f"mends got {mends}; of the orphans {orphans}, {named} are named",
+)

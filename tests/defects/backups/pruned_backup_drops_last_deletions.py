@@ -1,27 +1,40 @@
-"""A port is cut off for longer than `keep`. `retire --backup URL` misses its deletions, but confirms their requests, so a moved booking is there twice.
+"""A port is cut off for longer than `keep`. `retire --backup URL` misses its deletions, so a moved booking is there twice.
 
 Class: wrong
 Promise: docs/continuous-backups.md: a copy "gets the later writes from the backup". No transaction is applied in part.
-Cause: with no base from before the cut, `versions_between` reads a later one, which has no deletions. `continue_copies` is not told.
-Right outcome: one booking, or 55T07. With `control`, `keep` is the default.
+Cause: with no base from before the cut, `versions_between` reads a later one, which has no deletions.
+Right outcome: the heir has just the port's bookings, and keeps those of their group.
 """
 
-import sys
-import time
+from pathlib import Path
 
-from _continuous import store
-from _limits import must, patiently, said
-from defaults import cluster, connect, sql, verdict
+from _continuous import await_saved, becomes, store
+from _limits import must, patiently
+from defaults import cluster, connect, not_staged, sql, verdict
 
-CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA.B = 10\n[report_copies.bookings]\nB = ["A"]\n[backup]\nto = "%s"\nbase_every = "2s"\n'
-ROWS = "SET tidemark.max_lag = 0; SELECT slot FROM bookings WHERE port = 'B' ORDER BY slot"
-MOVE = "SET tidemark.request_id = 'move'; UPDATE bookings SET slot = 2 WHERE port = 'B' AND slot = 1 RETURNING slot"
+CLUSTER = """[sites]\nA = 1\nB = 1\n[links]\nA.B = 10\n[groups]\ng = ["A", "B"]\n[report_copies.bookings]\nB = ["A"]
+[backup]\nto = "%s"\nbase_every = "2s"\n"""
+ROWS = "SET tidemark.max_lag = 0; SELECT port, count(*), min(slot), max(slot) FROM bookings WHERE port IN ('B', 'g') GROUP BY 1 ORDER BY 3"
+MOVE = "UPDATE bookings SET slot = 3001 WHERE port = 'B' AND slot = 1; DELETE FROM bookings WHERE port = 'B' AND slot = 2999"
 
-with store() as (_, url), cluster(CLUSTER % url + 'keep = "4s"\n' * ("control" not in sys.argv)) as (folder, sites):
+
+def bases():
+    return set(Path(path).glob("*/B/*/base/*"))
+
+
+with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
     sql(b := connect(sites["B"]), "CREATE TABLE bookings (port text, slot int, PRIMARY KEY (port, slot))")
-    sql(b, "INSERT INTO bookings VALUES ('B', 1)"), patiently(sites["A"], ROWS)
-    must(folder, "fault", "partition", "B", "A"), sql(b, MOVE), time.sleep(30)
-    must(folder, "fault", "kill", "B")
-    told = said(must(folder, "retire", "B", "--heir", "A", "--yes", "--lost", "--backup", url, "--accept"))
-    repeat, rows = (patiently(sites["A"], it) for it in (MOVE, ROWS))
-verdict(rows != [(2,)] and repeat != "55T07", f"the repeat gets {repeat}, and the heir has {rows}. {told}")
+    sql(b, "INSERT INTO bookings SELECT 'B', n FROM generate_series(1, 3000) n"), patiently(sites["A"], ROWS)
+    patiently(sites["A"], "INSERT INTO bookings VALUES ('g', 0)")
+    must(folder, "fault", "partition", "B", "A"), sql(b, MOVE)
+    # One may have been under way.
+    for _ in range(2):
+        old = bases()
+        becomes(lambda old=old: any("#" not in it.name for it in bases() - old), 90) or not_staged("B saves no base")
+    sql(b, "INSERT INTO bookings VALUES ('B', 3002)"), await_saved(url, b, "--without", "A"), must(folder, "fault", "kill", "B")
+    # As pruning does, once they are older than `keep`.
+    for base in old:
+        base.unlink(missing_ok=True)
+    must(folder, "retire", "B", "--heir", "A", "--yes", "--lost", "--backup", url, "--accept")
+    rows = patiently(sites["A"], ROWS)
+verdict(rows != [("g", 1, 0, 0), ("B", 3000, 2, 3002)], f"the heir has {rows}")

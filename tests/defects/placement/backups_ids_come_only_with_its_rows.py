@@ -3,6 +3,7 @@
 command refuses a table and the operator loads the row by hand, as advised.
 
 Promise: a transaction with a request id takes effect at most once (P73).
+The heir cannot tell what was loaded by hand, so there the repeat is in doubt.
 """
 import time
 from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
@@ -44,4 +45,4 @@ def answers_at_heir(has_copy):
 
 
 by_hand, from_copy = answers_at_heir(False), answers_at_heir(True)
-verdict(not by_hand == from_copy == [[(1,)], [(2,)]], f"the saved request and a new one get {by_hand} after a load by hand, and {from_copy} from a copy")
+verdict((by_hand, from_copy) != (["55T07", [(2,)]], [[(1,)], [(2,)]]), f"the saved request and a new one get {by_hand} after a load by hand, and {from_copy} from a copy")

@@ -2,6 +2,7 @@
 """`retire --backup` loads all rows but one that is rejected, and the operator goes on without that, as advised. The heir has no request ids, and pays again.
 
 Promise: a transaction with a request id takes effect at most once (P73).
+The heir cannot tell which request wrote the rejected row, so it confirms neither.
 """
 import time
 from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
@@ -36,4 +37,5 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     if retired.returncode:
         failed(f"retire failed: {retired.stderr.strip()}")
     answers = [pay(sites["A"], id) for id in ("saved", "new")]
-    verdict(answers != [[(1,)], [(2,)]], f"the saved request and a new one get {answers}")
+    answers.append(run(connect(sites["A"]), "note", "INSERT INTO notes VALUES ('B', -1)"))
+    verdict(answers != ["55T07", [(2,)], "55T07"], f"the saved request, a new one and that of the rejected row get {answers}")

@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Cut, Direction, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance, RequestRecord,
-    SiteId, Span, Stop, Trace, adapter,
+    Access, Cut, Direction, Doubt, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance,
+    RequestRecord, SiteId, Span, Stop, Trace, adapter,
 };
 use tidemark_wire::stream::Write;
 
@@ -71,13 +71,19 @@ impl Run<'_> {
         }
         let id_key = Fragment::requests(home).key(&id_key[Fragment::BYTES..]);
         for &part in parts {
+            let rows = Fragment::any_of(part);
+            let may_yet_come = provenance.is_unsettled() && placement.withheld(rows).is_some();
+            let doubt = || if may_yet_come { Err(Stop::Withheld(rows)) } else { Ok(Fate::InDoubt) };
+            // The rows may have outlived their writer, and have been lost with its heir.
+            let mut cuts = placement.owners().filter_map(|it| placement.cut(SiteId(it.0), part));
+            if provenance.doubt == Some(Doubt::UntilLoaded) && cuts.any(|it| !it.has_copy) {
+                return doubt();
+            }
             let may_lack = |cut: &Cut| !position.is_some_and(|it| cut.covers(it));
             let Some(cut) = placement.cut(*site, part).filter(may_lack) else { continue };
             let receipt = self.receipt_in(Fragment::receipts(part), &id_key)?;
             if receipt.is_none_or(|(position, _)| cut.is_torn && !cut.covers(position)) {
-                let rows = Fragment::any_of(part);
-                let may_yet_come = provenance.is_unsettled() && placement.withheld(rows).is_some();
-                return if may_yet_come { Err(Stop::Withheld(rows)) } else { Ok(Fate::InDoubt) };
+                return doubt();
             }
         }
         Ok(Fate::Kept)

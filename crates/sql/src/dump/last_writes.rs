@@ -69,7 +69,8 @@ pub fn restore(
 /// They are encoded as one list, which is empty only at the end.
 pub fn keys_after(after: &Value, access: &mut dyn Access) -> Result<Value> {
     require_administrator(access)?;
-    let (tables, from) = (Catalog::new(access).tables()?, Span::after(bytes_of(after).unwrap_or_default()));
+    let tables = Catalog::new(access).tables()?;
+    let from = Bytes::from([bytes_of(after).unwrap_or_default(), &[0]].concat());
     let (placement, mut spans, mut keys) = (access.placement(), Vec::new(), Vec::new());
     for table in &tables {
         for owner in table.owners(placement) {

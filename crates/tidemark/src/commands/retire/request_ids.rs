@@ -37,11 +37,12 @@ impl Backup {
     }
 
     fn doubt_at_first(&self, provenance: &Provenance, placement: &Placement) -> Option<Doubt> {
-        let loss = placement.spec().losses().find(|loss| loss.site == provenance.site);
-        let has_no_copy = |&part: &Part| match placement.cut(provenance.site, part) {
-            Some(cut) => !cut.has_copy,
-            None => (loss.and_then(|it| it.holders.get(&placement.key_of(Fragment::any_of(part)))))
-                .is_some_and(Vec::is_empty),
+        let is_inherited = is_long_gone(provenance.site, placement);
+        let has_no_copy = |&part: &Part| {
+            let key = placement.key_of(Fragment::any_of(part));
+            let mut losses = placement.spec().losses().filter(|loss| is_inherited || loss.site == provenance.site);
+            placement.cut(provenance.site, part).is_some_and(|cut| !cut.has_copy)
+                || losses.any(|loss| loss.holders.get(&key).is_some_and(Vec::is_empty))
         };
         match self.is_left_behind(provenance, placement) {
             true => Some(Doubt::ForGood),
@@ -79,13 +80,14 @@ impl Backup {
             let provenance =
                 Provenance::of(record).filter(|it| it.doubt.is_none() && !self.is_left_behind(it, placement));
             let Provenance { site, parts, position, .. } = provenance?;
-            let is_settled_apart = placement.gatherings().any(|it| it.sites.contains(&site));
-            let is_inherited = !is_settled_apart && placement.is_retired(site) && parts.iter().any(is_back);
+            let is_inherited = is_long_gone(site, placement)
+                && parts.iter().any(has_no_copy)
+                && parts.iter().all(|it| !has_no_copy(it) || is_back(it));
             let lacks =
                 |&part: &Part| placement.cut(site, part).is_some_and(|cut| !position.is_some_and(|it| cut.covers(it)));
             let lacking = Vec::from_iter(parts.into_iter().filter(lacks));
             if lacking.is_empty() {
-                return is_inherited.then(|| record.to_vec());
+                return is_inherited.then(|| Provenance::replace(record, |_| None));
             }
             let is_own = self.trusts_names || placement.site_name(site) == owner;
             if !is_own || !is_inherited && !sites.contains(&site) {
@@ -102,4 +104,11 @@ impl Backup {
         };
         requests::restore(&self.manifest, &self.path, None, Some(&settle), cluster).map(drop)
     }
+}
+
+/// Whether the retirement of `site` ended before this one began.
+fn is_long_gone(site: SiteId, placement: &Placement) -> bool {
+    placement.is_retired(site)
+        && placement.spec().losses().all(|loss| loss.site != site)
+        && placement.gatherings().all(|it| !it.sites.contains(&site))
 }
