@@ -145,7 +145,7 @@ pub async fn pass(
     );
     let others = topology.sites.iter().filter(|site| !topology.admin_sites.contains(site));
     // An id that another site has yet to draw is not an admin site's. So a `setval` there only lifts, even if that site is past it.
-    if let Some(admin) = topology.admin_sites.iter().next() {
+    if let Some(admin) = topology.admin_sites.first() {
         let undrawn = format!(
             "SELECT id FROM (SELECT CASE WHEN seqincrement > 0 THEN {highest} ELSE {lowest} END FROM pg_sequence \
              WHERE seqrelid = {name}::regclass) AS last (id), tidemark.sequence_blocks WHERE sequence_name = {name} \

@@ -86,13 +86,7 @@ pub async fn extract_sites(
             // Or else the rows without a copy would have later transactions than a copy that is open.
             let position = if open.iter().all(|&(_, (_, last))| last <= furthest) { saved } else { furthest };
             if position < saved {
-                note!(
-                    "warning: the backup of {name} goes on to {}, past the other sites' copies. Only what is up to {} is \
-                     loaded, since {}. `tidemark restore URL --table` shows the rest.",
-                    shown(saved),
-                    shown(position),
-                    if may_close { "the first run had no --backup URL" } else { "the cluster has yet to be upgraded" }
-                );
+                warn_of_rest(name, (position, saved), may_close);
             }
             ahead_of_copies.extend(closed.iter().map(|(part, _)| aim.owner_name(part.1).to_owned()));
             left_behind.extend(open.iter().map(|((layout, owner), it)| (site.0, layout.0, owner.0, it.0.to_string())));
@@ -123,6 +117,16 @@ pub async fn extract_sites(
     let (done, outcome) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || done.send(work()));
     outcome.await?
+}
+
+fn warn_of_rest(name: &str, (position, saved): (Position, Position), may_close: bool) {
+    note!(
+        "warning: the backup of {name} goes on to {}, past the other sites' copies. Only what is up to {} is \
+         loaded, since {}. `tidemark restore URL --table` shows the rest.",
+        shown(saved),
+        shown(position),
+        if may_close { "the first run had no --backup URL" } else { "the cluster has yet to be upgraded" }
+    );
 }
 
 /// Where the copies of the lost site `name` end at the least, and at the survivor that has got furthest.
