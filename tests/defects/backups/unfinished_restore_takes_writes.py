@@ -3,7 +3,8 @@
 Class: wrong
 Promise: P115, a restore reproduces the rows.
 Cause: crates/tidemark/src/commands/backup/restore.rs closed only incomplete rows to writers.
-Right outcome: the sale is refused. Once the restore has been run again, that seat is sold and the next is for sale.
+Right outcome: the sale and TRUNCATE are refused, and a backup is not called whole. Once the restore has been run again, that seat is sold
+and the next is for sale.
 """
 
 import subprocess
@@ -30,6 +31,14 @@ with tempfile.TemporaryDirectory() as tmp:
         sell = "INSERT INTO sold VALUES ('A', {})".format
         early = patiently(sites["A"], sell(SEATS), 3)
         early != "23505" or not_staged("the last row is back already")
+        nightly = [
+            tidemark(folder, *words).returncode for words in (["backup", f"{tmp}/part"], ["restore", f"{tmp}/part", "--check"])
+        ]
+        emptied = attempt(a, "TRUNCATE sold")
         again = tidemark(folder, "restore", f"{tmp}/saved").returncode
-        seen = [early, again, patiently(sites["A"], sell(SEATS)), patiently(sites["A"], sell(SEATS + 1))]
-verdict(seen != ["55T02", 0, "23505", 1], f"the sale of the last seat, the second run, that sale and another: {seen}")
+        seen = [early, nightly, emptied, again, patiently(sites["A"], sell(SEATS)), patiently(sites["A"], sell(SEATS + 1))]
+        seen.append(tidemark(folder, "backup", f"{tmp}/whole").returncode)
+verdict(
+    seen != ["55T02", [1, 1], "55T02", 0, "23505", 1, 0],
+    f"the sale of the last seat, a backup and its check, TRUNCATE, the second run, that sale, another, and a backup: {seen}",
+)

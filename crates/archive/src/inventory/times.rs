@@ -55,10 +55,12 @@ impl Inventory<'_> {
     /// result is an earlier position.
     pub fn choose_as_time(&mut self, choice: Choice, without: &[String]) -> anyhow::Result<Choice> {
         let position = choice.position;
-        let mut tails = self.tails(&choice, position.tick - MARGIN)?;
-        if tails.iter().flat_map(|it| it.late(position)).any(|(_, it)| it.changes_schema) {
+        let mut tails = self.tails(&choice, position.tick)?;
+        let late = tails.iter().flat_map(|it| it.late(position));
+        if let Some(oldest) = late.filter(|(_, it)| it.changes_schema).map(|(_, it)| it.position).min() {
             // Another site may have had that change for long.
-            tails = self.tails(&choice, Tick(0))?;
+            tails.clear();
+            tails = self.tails(&choice, oldest.tick)?;
         }
         let belated = belated(&mut tails, position)?;
         let Some(&first) = belated.first() else { return Ok(choice) };
@@ -81,12 +83,13 @@ impl Inventory<'_> {
         Ok(Choice { belated, ..older })
     }
 
-    /// What each site has saved `since` a time, and up to the end of the choice.
+    /// What each site has saved around the end of the choice, and its changes of the schema `since` a time.
     fn tails(&self, choice: &Choice, since: Tick) -> anyhow::Result<Vec<Tail>> {
         let (time, mut tails) = (choice.position.tick, Vec::new());
         for (site, Thread { chain, segments, .. }) in &choice.sites {
             let last = segments.last().expect("a segment has proved it");
             let mut tail = Tail { complete: last.complete, ..Tail::default() };
+            let mut is_near = true;
             // Those before the base count too, since that may have been saved after the time.
             let names = Vec::from_iter(self.sites[site][chain].segments.iter().rev().filter(|it| it.last <= last.last));
             for (name, contents) in
@@ -97,13 +100,16 @@ impl Inventory<'_> {
                     contents => encoding::decode_sharing(&contents?)?,
                 };
                 let mut late = Vec::from_iter(tail.late_from);
-                if whole_at > Some(time.0) {
+                if is_near && whole_at > Some(time.0) {
                     let mut later = tail.entries.range(LogIndex(name.last.0 + 1)..);
                     late.extend(later.find(|(_, it)| !it.is_dated && !it.commits.is_empty()).map(|(&at, _)| at));
                 }
                 for excerpt in excerpts {
-                    late.extend((excerpt.date > Some(time)).then_some(excerpt.entry));
+                    late.extend((is_near && excerpt.date > Some(time)).then_some(excerpt.entry));
                     let (commits, is_dated) = (excerpt.commits()?, excerpt.date.is_some());
+                    if !is_near && !commits.iter().any(|it| it.changes_schema) {
+                        continue;
+                    }
                     let entry = tail.entries.entry(excerpt.entry);
                     entry
                         .or_insert(Entry { commits, is_dated, heard: BTreeMap::new() })
@@ -111,7 +117,8 @@ impl Inventory<'_> {
                         .extend(excerpt.heard.unwrap_or_default());
                 }
                 (tail.late_from, tail.site) = (late.into_iter().min(), tail.site.or(site));
-                if saved_at < Some(since.0) {
+                is_near &= saved_at >= Some((time - MARGIN).0);
+                if saved_at < Some((since - MARGIN).0) {
                     break;
                 }
             }

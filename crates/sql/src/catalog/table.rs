@@ -5,6 +5,7 @@ use tidemark_base::{Fragment, OwnerId, Placement, TableId};
 use tidemark_value::{Modifier, Type, Value};
 
 use super::{ForeignKey, Grants, Index, own_name};
+use crate::error::{Checked, fail, sqlstate};
 
 const DROPPED_PREFIX: &str = "........pg.dropped.";
 
@@ -246,6 +247,18 @@ impl Table {
 
     pub fn await_restore(&mut self, wanted: Option<bool>, format: tidemark_base::Format) {
         self.awaits_restore = wanted.unwrap_or(self.awaits_restore) && format >= tidemark_base::Format::ELEVEN;
+    }
+
+    #[inline(never)]
+    pub fn require_restored(&self) -> Checked<()> {
+        if !self.awaits_restore {
+            return Ok(());
+        }
+        let message = format!("table {} cannot be written until its restore has ended", self.name);
+        Err(fail(sqlstate::COPY_TOO_STALE, message).with_hint(
+            "If `tidemark restore` has stopped, run it again. To do without what it has yet to bring back, \
+             run ALTER TABLE ... SET (tidemark.awaits_restore = off).",
+        ))
     }
 
     /// Whether all its rows are from the transaction that has read this definition.

@@ -79,6 +79,7 @@ pub fn truncate(
             statement.notices.push(Notice { severity: Severity::Notice, fields });
             tables.push(child);
         }
+        old.require_restored()?;
         statement.require_no_cursor(&name, "truncate")?;
         require_no_deferred_checks(&name, catalog.access)?;
         let mut new = Table { rows_since: Some(statement.context.now.0), ..(*old).clone() };

@@ -12,6 +12,7 @@
 //! - `copy`: a table, such an owner, and how good this site's copy is. That is as for `remains`, or the highest number if it is whole.
 //! - `traced`: a site that is retired or away, and of which `tidemark.traced_request_ids` has some.
 //! - `identity`, `owner column` or `home`, `version base`: of the table with that name, which has its schema.
+//! - `awaits restore`: a table that may have only some of its rows so far.
 //! - `id column`, `id sequence`: of a table that accepts ids, and whose owner is outside its key.
 //! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
@@ -76,6 +77,9 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let places = table.visible_columns().map(|(place, _)| format!("{place} "));
         add("shape", &name, format!("{} {}", table.id.serial, String::from_iter(places)));
         add("version base", &name, table.version_base.to_string());
+        if table.awaits_restore {
+            add("awaits restore", &name, String::new());
+        }
         match &table.home {
             Some(home) => add("home", &name, home.clone()),
             None => add("owner column", &name, quoted(&table.columns[table.key[0]].name)),

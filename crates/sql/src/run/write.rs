@@ -64,8 +64,8 @@ impl<'run> Machine<'run> {
         if let Some(home) = &write.table.home {
             self.require_home(write, home)?;
         }
-        if write.table.awaits_restore {
-            self.require_restoring(write)?;
+        if write.table.awaits_restore && !self.is_restoring() {
+            write.table.require_restored()?;
         }
 
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
@@ -96,18 +96,6 @@ impl<'run> Machine<'run> {
         Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_hint(format!(
             "Connect to {home}, or give the table an owner column so that each site writes its own rows."
         )))
-    }
-
-    #[inline(never)]
-    fn require_restoring(&self, write: &Write) -> Checked<()> {
-        if self.is_restoring() {
-            return Ok(());
-        }
-        let message = format!("table {} cannot be written until its restore has ended", write.table.name);
-        Err(fail(sqlstate::COPY_TOO_STALE, message).with_hint(
-            "If `tidemark restore` has stopped, run it again. To do without what it has yet to bring back, \
-             run ALTER TABLE ... SET (tidemark.awaits_restore = off).",
-        ))
     }
 
     /// An `UPDATE`, or without a `change` a `DELETE`, that finishes with each row before it looks at the next.

@@ -21,9 +21,6 @@ pub struct Owners {
     /// Those that are read at another member, or else at an idle site whose heir is away. What the site that is away has written
     /// may be missing.
     pub incomplete: BTreeSet<String>,
-    /// Those among them, or with a copy of every table, that lack only the end of one site's stream, and the same end as all else that is saved of that site's writes.
-    /// With two streams cut, one may have rows that were built on what the other lacks.
-    pub untorn: BTreeSet<String>,
 }
 
 impl Owners {
@@ -33,8 +30,7 @@ impl Owners {
         for name in without {
             ensure!(in_folder.contains(name) || said("site").any(|(site, _)| site == name), "there is no site {name}");
         }
-        let mut writers = BTreeMap::<_, BTreeSet<_>>::new();
-        said("writer").for_each(|(owner, site)| writers.entry(owner).or_default().extend([site]));
+        let writers = writers_in(states);
         let mut owners = Self { all: writers.keys().map(|&owner| owner.to_owned()).collect(), ..Self::default() };
         for (&owner, writers) in &writers {
             // Sealed rows stay so until a retirement has ended, which needs every site.
@@ -77,28 +73,46 @@ impl Owners {
             let (site, _) = states.iter().find(writes).ok_or_else(disagreement)?;
             owners.read_at.entry((*site).to_owned()).or_default().push(owner.to_owned());
         }
-        let has_one_end = |away: &str| {
-            let is_its = |owner: &String| writers[owner.as_str()].contains(away);
-            owners.read_at.values().filter(|read| read.iter().any(is_its)).count() == 1
+        let reads_group_of = |site: &str, owner: &str| {
+            owners.read_at.get(site).into_iter().flatten().any(|it| !writers[it.as_str()].is_disjoint(&writers[owner]))
+        };
+        owners.copies = Copies::of(states, &owners.lacking, reads_group_of);
+        Ok(owners)
+    }
+
+    /// Those that are incomplete, or have a copy of every table, and lack only the end of one site's stream: the same end as all else
+    /// that is saved of that site's writes. With two streams cut, one may have rows that were built on what the other lacks.
+    ///
+    /// Copies count only for the owners `with_rows`. The others are as if left out.
+    pub fn untorn(
+        &self,
+        states: &[(&str, State)],
+        without: &[String],
+        with_rows: &BTreeSet<String>,
+    ) -> BTreeSet<String> {
+        let writers = writers_in(states);
+        let has_one_end = |writer: &str| {
+            let is_its = |owner: &String| writers[owner.as_str()].contains(writer);
+            let members = self.read_at.iter().filter(|(_, read)| read.iter().any(is_its)).map(|(site, _)| site);
+            let holders = with_rows.iter().filter(|it| is_its(it)).flat_map(|it| self.copies.sites_for(it));
+            BTreeSet::from_iter(members.chain(holders)).len() == 1
         };
         let is_untorn = |owner: &&String| {
             let away = writers[owner.as_str()].iter().filter(|&writer| without.iter().any(|it| it == writer));
             matches!(Vec::from_iter(away)[..], [only] if has_one_end(only))
         };
-        let copies = Copies::of(states, &owners.lacking);
         let is_copied_whole = |owner: &&String| {
             let tables = states[0].1.records("identity").count();
             let elsewhere = states[0].1.records("home").filter(|(_, home)| home != *owner).count();
-            let [writer] = Vec::from_iter(&writers[owner.as_str()])[..] else { return false };
-            let written = || writers.iter().filter(|(_, all)| all.contains(writer)).map(|(&owner, _)| owner);
-            let members =
-                owners.read_at.iter().filter(|(_, read)| written().any(|it| read.iter().any(|one| one == it)));
-            let sites = written().flat_map(|it| copies.sites_for(it)).chain(members.map(|(site, _)| site));
-            copies.sites_for(owner).count() + elsewhere == tables && BTreeSet::from_iter(sites).len() == 1
+            self.copies.sites_for(owner).count() + elsewhere == tables
+                && matches!(Vec::from_iter(&writers[owner.as_str()])[..], [only] if has_one_end(only))
         };
-        let untorn = owners.incomplete.iter().filter(is_untorn).chain(owners.lacking.iter().filter(is_copied_whole));
-        (owners.untorn, owners.copies) = (untorn.cloned().collect(), copies);
-        Ok(owners)
+        self.incomplete
+            .iter()
+            .filter(is_untorn)
+            .chain(self.lacking.intersection(with_rows).filter(is_copied_whole))
+            .cloned()
+            .collect()
     }
 
     /// The request ids to save at `site`, which has that `state`.
@@ -134,6 +148,15 @@ impl Owners {
         }
         self.copies.require_silence(site, first, last)
     }
+}
+
+/// By owner.
+fn writers_in<'a>(states: &'a [(&str, State)]) -> BTreeMap<&'a str, BTreeSet<&'a str>> {
+    let mut writers = BTreeMap::<_, BTreeSet<_>>::new();
+    for (owner, site) in states.iter().flat_map(|(_, state)| state.records("writer")) {
+        writers.entry(owner).or_default().insert(site);
+    }
+    writers
 }
 
 #[cfg(test)]
@@ -172,10 +195,28 @@ mod tests {
             let sites = ["A", "B", "C", "D"];
             let states = Vec::from_iter(sites.into_iter().filter(|it| !without.contains(it)).map(at));
             let without = Vec::from_iter(without.iter().map(|&it| it.to_owned()));
-            String::from_iter(Owners::of(&states, &without, &sites.map(String::from)).unwrap().untorn)
+            let owners = Owners::of(&states, &without, &sites.map(String::from)).unwrap();
+            String::from_iter(owners.untorn(&states, &without, &BTreeSet::new()))
         };
         assert_eq!([untorn(&["B"]), untorn(&["B", "B"]), untorn(&["B", "D"])], ["G", "G", "GH"]);
         assert_eq!([untorn(&["A", "B"]), untorn(&["C"])], ["", ""]);
+    }
+
+    #[test]
+    fn a_group_is_torn_beside_its_absent_members_rows_from_another_site() {
+        let untorn = |at_holder, with_rows: &[&str]| {
+            let with = |records: &[[&str; 3]]| {
+                let mut state = state(&[("B", "B"), ("G", "B"), ("G", "C")]);
+                state.0.extend(records.iter().map(|record| record.map(|it| Some(it.to_owned())).into()));
+                state
+            };
+            let states =
+                [("A", with(&[["copy", "t", at_holder]])), ("C", with(&[["remains", "G", "5"], ["copy", "t", "B 5"]]))];
+            let (without, with_rows) = (["B".to_owned()], with_rows.iter().map(|&it| it.to_owned()).collect());
+            let owners = Owners::of(&states, &without, &["A", "B", "C"].map(String::from)).unwrap();
+            String::from_iter(owners.untorn(&states, &without, &with_rows))
+        };
+        assert_eq!([untorn("B 6", &["B", "G"]), untorn("B 5", &["B", "G"]), untorn("B 6", &["G"])], ["", "G", "G"]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! A block keeps its position's versions at its own node only. So if a node is lost, the backup starts again.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -78,9 +79,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = folder.cluster_id()?;
     let workspace = Workspace::claim(out)?;
 
-    let (mut attempt, mut page_rows_max) = (1, PAGE_ROWS_MAX);
+    let (mut attempt, mut page_rows_max, mut moving) = (1, PAGE_ROWS_MAX, BTreeSet::new());
     let (Copied { mut manifest, tables_to_measure }, owners) = loop {
-        let error = match copy_all(&sites, (without, &in_folder), workspace.path(), attempt, page_rows_max).await {
+        let copy = copy_all(&sites, (without, &in_folder), workspace.path(), attempt, page_rows_max, &mut moving);
+        let error = match copy.await {
             Ok(copied) => break copied,
             Err(error) => error,
         };
@@ -96,7 +98,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         tokio::time::sleep(RETRY_PAUSE).await;
     };
     manifest.cluster = cluster;
-    manifest.flaws = rehearsal::flaws(&manifest, &owners.all, &sites[0].target.login.user)?;
+    manifest.flaws.extend(rehearsal::flaws(&manifest, &owners.all, &sites[0].target.login.user)?);
     for number in tables_to_measure {
         manifest.flaws.extend(overlong_rows(&manifest, &manifest.tables[number], workspace.path())?);
     }
@@ -119,6 +121,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Each attempt begins with another node of each site. `in_folder` is what the operator's folder knows.
+/// `moving` gathers the owners whose copies have spoilt an attempt. The last attempt does without those.
 ///
 /// A site may have been taken over. So it is believed only about its own rows, and no text of its own goes to another.
 async fn copy_all(
@@ -127,6 +130,7 @@ async fn copy_all(
     out: &Path,
     attempt: usize,
     page_rows_max: usize,
+    moving: &mut BTreeSet<String>,
 ) -> anyhow::Result<(Copied, Owners)> {
     // Logins are slow and the present is kept for a few seconds only, so they come first.
     let connect = |(site, without): (Site, Vec<String>)| async move {
@@ -167,15 +171,21 @@ async fn copy_all(
     }
     let (mut manifest, mut states) = (Manifest::new(position, first_dump.clone())?, Vec::new());
     manifest.add_shared_state(first_state)?;
+    for (table, _) in first_state.records("awaits restore") {
+        manifest.flaws.push(format!("all of table {table}: the restore that makes it has not ended"));
+    }
     for (site, (_, state, blocks)) in sites.iter().zip(answers) {
         manifest.add_site(&site.name, &state, blocks)?;
         states.push((site.name.as_str(), state));
     }
     // A site that is away may have been removed already, with its rows still sealed.
     let known = Vec::from_iter(in_folder.sites.iter().chain(in_folder.heirs.keys()).cloned());
-    let owners = Owners::of(&states, without, &known)?;
+    let mut owners = Owners::of(&states, without, &known)?;
+    if attempt == ATTEMPTS {
+        owners.copies.leave_out(moving);
+    }
     manifest.lacking.clone_from(&owners.lacking);
-    manifest.untorn = &owners.untorn - &manifest.incomplete;
+    let unaccepted = manifest.incomplete.clone();
     manifest.incomplete.extend(owners.incomplete.iter().cloned());
 
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;
@@ -189,11 +199,14 @@ async fn copy_all(
     let readers = at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
     if !without.is_empty() {
         let later = at_each(sites, readers, async |mut reader| Ok(State(reader.rows(STATE_QUERY).await?))).await?;
+        moving.extend(
+            states.iter().zip(&later).flat_map(|((site, first), last)| owners.copies.moving(site, first, last)),
+        );
         states.iter().zip(&later).try_for_each(|((site, first), last)| owners.require_silence(site, first, last))?;
     }
     let copied = Arc::into_inner(copied).expect("every copy has ended");
     let mut copied = copied.into_inner().expect("nothing panics under this lock");
-    copied.manifest.untorn = &copied.manifest.untorn & &copied.manifest.incomplete;
+    copied.manifest.untorn = &owners.untorn(&states, without, &copied.manifest.owners) - &unaccepted;
     Ok((copied, owners))
 }
 
