@@ -198,7 +198,11 @@ impl Access for Run<'_> {
         };
         let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.is_sealed_site(site);
         let away = placement.authors(fragment.owner).iter().filter(is_away).filter(|&&site| site != self.site());
-        (is_readable && self.holds(fragment)).then(|| away.map(|&site| self.frontier.stream_end(site).record).sum())
+        // A writer that has settled leaves a dropped copy out of its later records.
+        let is_dropped = placement.is_leftover(self.site(), fragment);
+        let ends = away.map(|&site| self.frontier.stream_end(site));
+        let records = ends.map(|end| if is_dropped { end.record_of_dropped } else { end.record });
+        (is_readable && self.holds(fragment)).then(|| records.sum())
     }
 
     fn sites_away(&self) -> &[SiteId] {
