@@ -154,37 +154,20 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | load_stores_title_and_header_as_rows | fixed | its script |
 | load_takes_second_header_for_row | fixed | its script |
 | stale_statement_fails_after_bind | fixed | its script |
-| J5 | not reached | With no fault, bookings in blocks collapse at peak: thousands refused, medians up to 8.6 s, and refusals that take seconds |
 | J6 | not reached | A repeat gets `55T05` or `40003`, not its first answer: if described with changed columns before its SET, if it had other answers midway, if its advisory lock is taken, or if the id kept no answers |
-| J30 | not reached | Without a standby, a lost port's request ids since its backup are gone even where a copy has their rows, so a repeat at the heir takes effect twice (X21) |
-| J38 | not reached | Beside a noisy neighbour, `bench dense --style mixed` tipped over and stayed so (22,238 shed, 1,970 `55T02`), and every style in blocks collapsed |
-| J40 | not reached | Refusals with no fault: 2 of `55T02` in `mixed` on a quiet machine; 630 in `wide` while its lanes changed, on a starved host; over 1% at a lone cold site at 28,000 a second |
-| J41 | not reached | In long runs on 42 machines (earlier builds), unexplained bursts of `55T01` and `55T02`, and 21 slow seconds in 1,800. journal/past-runs-at-scale.md, journal/full-scale.md |
-| J46 | not reached | A port that becomes 500 ms slower got 1.6% of the others' bookings refused (`55T01`) |
-| J50 | not reached | With `lanes = "on"` and exact reads of three partners, the late lane is overloaded and bookings are refused with no fault |
-| J67 | not reached | Two lost sites judged by history; a loss while a port is added, or amid a large gathering, on real nodes; older folders killed in mid-change (tried by hand only) |
 | J68 | not reached | The review of the thrifty quorum left out five nodes and snapshot installs |
-| J69 | not reached | `tidemark suspend` (P149) and the rotation of secrets (P157) are "Not checked" in the ledger |
-| J70 | not reached | `bench --style orm` and `locking` report 33 to 58 stale plans under faults |
 | J71 | not reached | crates/tidemark/tests/interruptions.rs once reported a lost booking at an heir killed at the switch |
 | J79 | not reached | Four scripts may never stage: `backup_lacks_survivors_row_beneath_reseed`, `coordinator_away_at_fence_stops_group`, `queued_long_writes_are_refused`, `role_without_rights_stops_writes` |
-| J80 | not reached | Most tests of several sites, and the simulator's SQL, run under the scope `'held'`, and the harness adds `--lost`, so they show nothing of the defaults |
-| J81 | not reached | tests/promises/carried.py allows `55T03` during any fault or change, which once hid a bug |
 | J82 | not reached | The simulator's check of the standby leaves out changes of the schema and large updates, and SQL clients never await it |
 | J84 | not reached | P44's 500 ms grew by a round trip, with no planted mistake for the cap; six of 1,400 seeds in that run stopped at "a block keeps losing" (742ece62 may be the cure) |
-| J85 | not reached | The simulator seals entries 2 ms apart, and real nodes 4. Only seeds with up to four sites have the usual pace |
 | J86 | not reached | Fixes with no directed test: four spins of the leader, a dropped fence, outbidding of a prepared change, a scan beside a dropped table |
-| J87 | not reached | Still called open or broken, but fixed: `lost_far_setval_exhausts_site` (cccf5250; P89 in tests/promises/promises.md) and `second_loss_amid_gathering_empties_copy` (9eb17dcd; journal/changed-tests-judged.md) |
-| L48 | not reached | A `setval` is dropped with a WARNING, or with its refused transaction |
 | L49 | not reached | Failures that nobody has traced |
-| L50 | not reached | A write may commit later than 500 ms after a cut, and writes are refused beside a peer that is reachable |
 | retire_leaves_out_saved_writes_of_cut_off_port, L15, J27 | fixed | its script, now stricter; retire_leaves_lagging_copy_behind_backup. Not for torn, dropped or forked copies, rows of two lost writers, format 10, or a first run without --backup (docs, journal; no script) |
 | moved_cluster_never_saves_after_rehearsal, older_copy_saves_after_trim_and_restart | fixed | their scripts |
 | later_restore_has_lower_versions, two_restores_of_folder_give_one_version, J33, restore_before_widening_exhausts_sequence | fixed | their scripts |
 | L13 | fixed in part | restore_until_a_time_has_later_mistake; an error of up to `every` is open: restore_until_a_time_has_next_moment |
 | L14 (positions after a removal) | fixed | no_restore_just_after_removal; after a lost port it takes --without (run by hand) |
 | L28 | fixed in part | late_backup_brings_rows_without_ids, restore_confirms_request_that_was_in_doubt. Open: unfinished_restore_takes_writes; ids after `backup --without` not attempted |
-| L10 | open | backup_without_port_leaves_out_its_copies; no fix tried |
 | J20 | no fix possible | the existing argument in journal/bugs/backup_has_part_of_lost_members_transaction.md |
 | lead: id in doubt is confirmed after a restore | fixed | restore_confirms_request_that_was_in_doubt |
 | lead: segment fields lack the gate | not reproduced | they are optional; d253b174 and this program saved in turn to one format-10 backup, and both restored it (by hand) |
@@ -193,10 +176,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | lead: percent in file:// | fixed | unit test in bucket.rs |
 | lead: PrivateTmp | fixed by reading | removed from the unit; not run under systemd |
 | lead: dropped tables' rows | not reproduced | they are written to the restored store, but were gone from its files at the first compaction |
-| J47 | open | measured: 200 MB caught up took 245 MiB in a restore. Pruning 600,000 objects not tried. No script |
 | J66 | open in part | saved_positions.py covers two lanes and minio; not the simulator, full load or an upgrade |
-| L57 | open | not attempted; pg_dump does the same. No script |
-| restore_amid_handover_lacks_copies | open | script in open.txt; also at the starting commit |
 | seen once | open | a `restore URL` ended with no message; restore_until_gives_ids_again hung for 900 s. Both at a load of about 200; causes unknown |
 | large_insert_loses_children_to_its_own_cascade | fixed | its script |
 | load_gives_groups_row_to_its_first_member | fixed | its script |
@@ -206,10 +186,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | jdbc_cannot_call_function | fixed | its script |
 | differences_from_postgresql_regression_suite | fixed | its script |
 | feed_key_differs_from_row | fixed | its script, for char(n); numeric(p, s) takes the same path. The interval case is the next line |
-| feed_key_loses_units_of_interval | open | a delete keeps only the stored key; a fix changes the log, the stream and the stored feed |
 | restore_keeps_hole_of_imported_key | fixed | its script: the restore of a folder finds the crossings in the rows |
-| earlier_imported_key_lets_parent_go | open | repeated with d253b174's import and an upgrade. The catalog does not mark such keys, and distrusting all old keys refuses plain deletes. Needs a scan at each site |
-| dumped_sequence_misses_values_kept_elsewhere | open | no new attempt; needs the sites to tell their counters |
 | block_inherits_compare_and_sets_lease | fixed | Its script |
 | group_row_version_misses_other_members_deletion | fixed | Its script. A deletion fences a key that inserts read |
 | feed_by_seq_misses_what_takes_no_number, L6 for a bare seq | no fix possible | The same call is right for one consumer and wrong for another; argument in its entry. Script stays in open.txt |
@@ -217,14 +194,8 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | near_booking_waits_for_far_port | fixed for unchanged rows | Its script. Open: near_booking_of_changed_row_waits_for_far_port |
 | late lane just after a failover | fixed | lanes/new_leaders.rs; the case of a table that has just become late is by reading, with no test |
 | await_holders and own followers | fixed | awaited_write_skips_own_followers |
-| L27 | open | exact_reader_misses_write_behind_fast_clock. A worst-case lead was tried in the simulator and not kept |
-| L36, J62 (late commit) | open | wait_for_holders_overruns_timeout. Each answer at the deadline breaks P26 or C69; no fix tried |
 | J12 | open | By its description the same wait as L36. The seed was not rerun |
-| J62 (a prepared change's deadline under a new leader) | open | Not worked on; no script |
-| J52 | open | new_leader_warns_of_holders_that_have_write; no fix tried |
-| J44 | open | new_leader_cannot_replan_while_carrying; no fix tried |
 | L29 | fixed | a_pass_that_outlasts_every_leader_still_ends |
-| J34 | open | Not worked on; no script |
 | the two weaker tests | fixed | a_retry_that_sells_out_gets_its_fence_with_its_lease_by_default_too; handovers.rs asserts the exact answer |
 | restart_amid_store_outage_makes_gap | fixed | tests/defects/backups/restart_amid_store_outage_makes_gap.py: DEFECT on a2fb9647, OK with the fix |
 | site_without_backup_goes_unreported | fixed | tests/defects/backups/site_without_backup_goes_unreported.py: DEFECT on a2fb9647, OK with the fix |
@@ -236,7 +207,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | true_seq_is_called_another_history | fixed | tests/defects/core/true_seq_is_called_another_history.py: DEFECT on a2fb9647, OK with the fix |
 | ecdsa_sha512_certificate_shuts_tools_out | fixed | tests/defects/guards/ecdsa_sha512_certificate_shuts_tools_out.py: DEFECT on a2fb9647, OK with the fix |
 | rotation_shows_healthy_sites_as_down | fixed | tests/defects/guards/rotation_shows_healthy_sites_as_down.py: DEFECT on a2fb9647, OK with the fix |
-| new_tables_cursor_is_refused_at_node_behind | open | script in open.txt; a cursor at a feed's start has no position, so a fix changes the cursor's format |
 | J13 | fixed | lying_node_stops_other_sites: claims need the writer's stamp (format 11, with certificates). A sibling is open: lying_node_stops_new_leader |
 | J3 | fixed | uncommitted_pieces_fill_memory: a holder bounds each writer's open pieces by its own budget (at least 320 MiB) |
 | L32 | open | Pieces and the false claim are fixed, as J3 and J13. Open: lying_node_stops_new_leader, and forged relays (README, no script). A larger writer now stalls a small holder's copies, where it overfilled it |
@@ -245,14 +215,11 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | J57 | open | The promoted role is fixed (L41). Outside `deploy` there are no administrators' certificates, and a password alone cannot be enough: node_repeats_administrators_login.md. No script |
 | L42 | no fix possible | The client chooses what it tells a node that runs the attacker's code. Under `deploy` that password alone opens nothing: node_repeats_administrators_login says OK |
 | L46 | fixed | a_large_write_and_a_change_are_audited_once_before_they_commit; also a kill between commit and answer, before and after |
-| J55 | open | Read, not tried. In the README, no script. A replaced authority's signatures must not be believed; admin sites would have to sign old changes again |
 | J14, L33 | open | several_roles_keep_large_statements_waiting is an expected failure again, and P8 and P64 have their old words. No new attempt beyond the three in its entry |
 | J19, L43 | no fix possible | A login cannot be told from a guess before it is checked. wrong_passwords_lock_out_user is an expected failure again, and P109 has its old words |
 | J58 | open | one_role_holds_memory_for_messages (10 MB is refused; 1 MB passes beside two hostile roles). Two roles with 12 long reads each: not reproduced, a third's took 0.4 s. Unfinished logins: not tried |
 | L40 | open | small_node_passes_its_budget: 337 MiB on a budget of 128 |
 | J48 | open | The floors are small_node_passes_its_budget. Binary COPY and parameters held twice: not tried |
-| L30, L39 | open | Not tried. In the README, no script |
-| J56 | open | Not tried. In the README, no script |
 | L44 | no fix possible | fast_clock_moves_time_for_good is an expected failure: a site that is alone cannot tell a fast clock from downtime |
 | L53 | open | The view is fixed: the_grantees_of_a_definer_function_follow_a_view_that_it_reads. The foreign key is open: new_copy_needs_validate_constraint |
 | L55 | no fix possible | A port that is cut off must go on serving reads, and no news of a revocation can reach it. By argument only |
@@ -285,12 +252,9 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | J75 | open | many_ports passes; another order of draws was not tried |
 | lead: the simulator trusts the product's account of a loss | open | in part: check_before_loss. `is_clean` after the loss, and the standby check's gaps, are left |
 | J59 | open | new key with an eager peer fixed (lanes::leases::..._needs_no_new_fence); the large COMMIT and the index's entry are left |
-| J64 | open | failover fixed (so_does_a_large_request_...); the busy machine is left |
 | L31 | no fix possible | one_full_disk_stops_site, in open.txt; argument in its journal entry |
 | L34, J53 (looping write) | no fix possible | long_write_is_refused_at_busy_site, in open.txt. J53's hot counter was not tried |
-| L52 | open | block_without_turn_keeps_losing, in open.txt; no attempt made |
 | J28, L26 (sales) | fixed | retired_port_believes_no_survivor.py, seen to fail before. Needs format 11 and secrets.pub. A port that reaches nobody: no fix possible |
-| L26 (advisory locks, replaced rows, logins at a retired port that reaches nobody) | open | not attempted; they now end as soon as it reaches any site. No script |
 | L24 | fixed | forgotten_lost_member_loses_write.py, seen to fail before |
 | L19 | fixed | retired_standby_leaves_port_unprotected.py, seen to fail before. A ward that is itself the heir only gets a warning. One copy until the fill ends: no fix possible, argued in its journal entry |
 | L25, J29 | fixed | rolled_back_site_serves_before_asking.py, seen to fail before. While cut off: no fix possible |
@@ -298,24 +262,17 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | emptied_site_takes_new_format | fixed | its script, taken out of open.txt |
 | L9, J39 | fixed | unit test all_the_other_sites_decide_in_place_of_an_only_voter_that_is_lost; never staged on a real old folder |
 | L37, J43 | not reproduced; rest no fix possible | joining_site_is_lost_too_at_switch.py: naming both sites ends it. With fewer than half left: argued in removal_waits_for_joining_site.md |
-| L38 | open | only_admin_sites_loss_needs_restarts.py, in open.txt; designed, not built |
-| L45 | open | old_machine_evicts_its_replacement.py, in open.txt; needs a peer port that keeps two callers |
 | J51 | not reproduced | two deployed operator folders, with and without an undo (two_joining_sites_get_one_id.md) |
 | J21 | no fix possible | argument in lost_port_raises_numbers.md; P22, P29, P30 have their old words; expected failure in open.txt and README |
 | L54, L56 | no fix possible | journal/what-no-design-survives.md |
-| accepted_loss_stops_site_for_good, L11, J2 | open | not attempted again; still in open.txt |
 | J42 | not reproduced | idle_site_and_its_remover_are_lost.py: naming both retires them, with all rows |
 | J8 | open | not traced; its seed holds only at 7c3033ae |
 | leads on placement | open | the admin-site lead is fixed with J28; the rest were not tried |
 | staging of the five tests | fixed | sides take turns (journal/taking-turns.md); the four scripts passed 3 of 3 rounds pinned to two cores, the Rust test ran once |
 | old_cursor_is_taken_at_cut_off_holder | fixed | its script; the fix that caused it is undone |
-| new_cursor_is_refused_at_node_behind | open | fix undone: it hid the end of an earlier history |
 | own_site_is_warned_of_before_upgrade | fixed | by hand only: needs d253b174's program |
-| lost_members_deletion_stops_all_inserts | open | not tried; the old bug was a wrong _version |
-| private_batch_waits_for_slow_peer | open | not tried |
 | feed_key_changes_spelling_midway | fixed | its script, also with d253b174's program; `a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise` |
 | each_is_half_done_during_upgrade | fixed | its script, where a search path makes the verdicts differ; the first script passes with d253b174's program |
-| each_is_refused_when_resumed_after_upgrade | open | its script; a site that gave no verdict at the start can refuse on --resume |
 | view_hands_hidden_rows_to_function_again, join_tests_condition_on_rows_that_match_nothing, each_still_draws_samples_at_each_site | fixed | their scripts |
 | last_writes_undo_mend | fixed | backups/last_writes_undo_mend.py |
 | rewrite_drops_last_writes | fixed | backups/rewrite_drops_last_writes.py: the command refuses, the repeat gets 55T07 |
@@ -325,4 +282,131 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | holder_ignores_site_on_older_term | fixed | tests/defects/disks/holder_ignores_site_on_older_term.py |
 | lead: a stamp erased by a synthetic Receive | fixed | unit test the_stamp_of_a_reseed_stays_until_the_writer_sends_another; not shown on real nodes |
 | lead: an audit line for rows that were rolled back | fixed | what_a_savepoint_has_undone_is_not_audited_as_about_to_commit |
-| site_on_older_term_stays_cut_off | open | tests/defects/disks/site_on_older_term_stays_cut_off.py; no fix tried |
+| backup_without_port_leaves_out_its_copies, L10 | fixed | its script; half_reseeded_copy_keeps_out_saved_writes; the_last_survivor_can_be_backed_up_... in sessions/retirement.rs |
+| retire --backup URL: two lost writers | fixed | two_lost_members_lose_saved_writes, member_lost_amid_gathering_loses_saved_writes |
+| retire --backup URL: a copy being reseeded, dropped or filled | fixed in part | half_reseeded_copy_keeps_out_saved_writes, dropped_copy_keeps_out_saved_writes. Filled: allowed, not tried. Open with no script: a dropped copy that the port had stopped sending to; a fork |
+| third_loss_keeps_out_groups_saved_writes | open | script in open.txt; the argument is in its journal entry |
+| lead: a mend is overwritten if the lost port's clock was ahead | fixed | mend_loses_to_port_whose_clock_was_ahead. Before the fix it failed on a second bug (a closed copy taken for open), also fixed |
+| a request again after `restore URL --without` | fixed | request_repeats_after_restore_without_its_port |
+| unfinished_restore_takes_writes, L28 | fixed | its script |
+| restore_until_a_time_has_next_moment, L13 | fixed | its script; restore_until_a_time_is_not_that_time_under_load. Format 10 has no dates, and is as before, with a warning |
+| restore_amid_handover_lacks_copies | fixed | its script |
+| saved_positions.py in a folder: the silent end | not reproduced | two runs of 100 of 100, at a load of about 200; `down` checks start times, so it is no reused pid |
+| J47 | fixed | restore_holds_a_catching_up_in_memory (331 MB to 39 MB), pruning_holds_every_name_in_memory (+57 MB to +2 MB for 200,000 names) |
+| earlier_imported_key_lets_parent_go | fixed | From format 11 on. Its script, `surveyed_key_stops_plain_deletes`, and by hand a cluster upgraded from d253b174 |
+| feed_key_loses_units_of_interval | fixed | From format 11 on. Its script and `feed_hides_new_spelling_of_key` |
+| dumped_sequence_misses_values_kept_elsewhere | fixed | From format 11 on. Its script and `dumped_sequence_misses_values_in_no_row` |
+| new_cursor_is_refused_at_node_behind | fixed | Its script and `heirs_cursor_is_refused_at_node_behind`. By reading, a table from before format 11 can still be refused at a node that is behind a loss or the upgrade |
+| new_tables_cursor_is_refused_at_node_behind | fixed | Its script |
+| each_is_refused_when_resumed_after_upgrade | fixed | Its script. No fix is possible for a run that only the earlier release judged: see the journal |
+| L48 | no fix possible | Tried: a block refused with 40001 keeps no setval. Keeping it would break "a refusal has no effect" and P136; keeping one that goes back behind others' draws would break P89 |
+| L57 | fixed | `backup_loses_bits_of_nan` |
+| new_copy_needs_validate_constraint | open | No code tried. Without a copy of the children either the insert or the parent's delete must be refused: see the journal |
+| lead: GRANT USAGE TO PUBLIC in dumps | not reproduced | The line appears, and is true: every role may use every schema (docs/roles.md), `has_schema_privilege` agrees, and REVOKE gets 0A000. Without it roles would lose access in PostgreSQL |
+| L27, exact_reader_misses_write_behind_fast_clock | fixed while the writer answers | Its script; `an_exact_reader_allows_for_a_writer_whose_clock_is_ahead`. Open by reading, no script: differing clocks plus a silent writer, a floor ahead of the present, or a holder left behind. `max_lag = 0` still goes by clocks (X17) |
+| J34 (wrong majority) | fixed | `a_wrong_member_and_one_that_was_rebuilt_from_it_do_not_outvote_the_third` (simulator only) |
+| J34 (the rest) | open | Wrong rows answer until compared (X12); schemas are not compared between sites. Not worked on |
+| lost_members_deletion_stops_all_inserts | fixed | Its script, now staged by state, on a table that has had a deletion. Not for a fence over more than a page of rows |
+| lost_members_first_deletion_stops_all_inserts | no fix possible | The old script's case. A52 demands 1 if the deletion did not commit and more if it did |
+| near_booking_of_changed_row_waits_for_far_port | open | No code tried. With one lane, either it or the next plain booking waits for the far port: see its journal entry |
+| `orm` median 25 to 153 ms | explained | It selects a partner's `free`, so it is an exact reader: journal/cost-of-the-fixes.md |
+| J44, new_leader_cannot_replan_while_carrying | fixed | Its script. Not if the leader is lost before it has suspended the peer |
+| L36, J62 (late commit), wait_for_holders_overruns_timeout | open | No code tried. Each fix breaks P26 or C69: see its journal entry |
+| J52, new_leader_warns_of_holders_that_have_write | fixed | Its script; `a_new_leader_warns_of_no_holder_that_has_the_write`. The own site is still awaited and named if the old leader has stopped |
+| J62 (a prepared change's deadline under a new leader) | fixed | `it_does_so_under_a_new_leader_too` |
+| last_try_lacks_fence_for_locked_row (new; seed 17) | fixed | `a_last_try_gets_the_fence_for_a_row_that_it_has_only_locked` |
+| dump_forgets_retired_ports_values_after_restore | fixed | its script: folder, continuous backup, and a second restore |
+| dump_sets_sequence_out_of_bounds | fixed | its script |
+| survey_stops_third_ports_deletes | fixed | its script; beyond 1,024 missing ids a port may still be named needlessly (journal) |
+| swapped_tables_cursor_is_refused_at_node_behind | fixed | its script |
+| a format 10 backup with a NaN does not restore on d253b174 | fixed | `a_backup_spells_out_a_nan_only_once_no_node_can_go_back`; the bits are kept from format 11 on |
+| note_of_counter_copies_the_schema | fixed | `a_note_of_a_counter_leaves_the_schema_where_it_is`; the remaining cost is in the journal |
+| heir_without_parents_cannot_load_children | open | from the lead on `retire --backup`; a plain key shows it too. A refusal, no loss; the script also checks the way round |
+| member_rebuilt_from_log_makes_wrong_majority | fixed | its script; a cached log entry is checked before it is sent |
+| slow_uplink_stops_plain_bookings | open | its script; two fixes given up on paper, see its journal entry |
+| exact_reader_misses_write_of_silent_writer (L27) | open | its script; no fix built; asking only for exact readers is left to try |
+| exact_reader_misses_write_at_handover (L27) | open | its script; no fix built |
+| max_lag_zero_misses_write_behind_fast_clock (L27) | open | its script; no fix built, needs a new message |
+| reseeded_holder_reuses_versions | fixed | `tests/defects/disks/reseeded_holder_reuses_versions.py` |
+| rolled_back_holder_lacks_filled_rows | fixed | `tests/defects/disks/rolled_back_holder_lacks_filled_rows.py` |
+| rolled_back_holder_never_gets_schema | fixed | `tests/defects/disks/rolled_back_holder_never_gets_schema.py` |
+| rolled_back_holder_stays_on_old_placement | fixed | `tests/defects/disks/rolled_back_holder_stays_on_old_placement.py` |
+| rolled_back_holder_is_overlooked_by_heir | fixed | `tests/defects/disks/rolled_back_holder_is_overlooked_by_heir.py` |
+| refused_retire_leaves_heir_appointed | fixed | `tests/defects/takeover/refused_retire_leaves_heir_appointed.py` |
+| second_heir_splits_admin_sites | fixed | `tests/defects/takeover/second_heir_splits_admin_sites.py` |
+| resumed_machine_ends_its_replacement | fixed | `tests/defects/disks/resumed_machine_ends_its_replacement.py` |
+| relay_test_alters_the_relays_own_field | fixed | The test was wrong: it flipped Detoured::format, which relays write. nothing_that_a_relay_has_altered_is_taken_in |
+| J70 | not reproduced | Of 128 stale bookings under faults, none sold a slot: bugs/bench_counts_stale_plans_in_blocks.md |
+| J81 | open | carried.py accepts 55T03 only for the retired port's rows. The replay's excuse for advisory locks is left |
+| J85 | open | The simulator draws the real 4 ms. Seeds with five sites or more still have the pace of many |
+| J87 | fixed | Both records are corrected |
+| J80 | open | New scripts use the defaults. Five targets of Rust tests were run under the default scope: 47 passed, and 13 failed, ten of them visibly by a rightful 55T03. The harness is unchanged |
+| J69 | not reproduced | An independent test of the operator's tools found nothing in `suspend` or rotation, in 94 random runs. The ledger has no check of its own |
+| J67 | open | Independent tests lost several ports, and one amid an addition, on real nodes. Their finds have their own rows. Older folders in mid-change were not tried |
+| each_moves_rows_by_cast_of_owner, each_reads_feed_of_written_table, each_samples_by_clock_without_limit, each_samples_by_clock_from_outer_query, each_refuses_ranking_beside_now, each_draws_shared_id_at_each_site | fixed | their scripts |
+| load_cannot_move_sequence_at_plain_site, load_sends_children_before_parents, load_stores_blank_lines_of_one_column | fixed | their scripts |
+| set_config_in_with_is_dropped_in_silence, aggregates_and_empty_paths_differ, failed_portal_takes_back_earlier_answer | fixed | their scripts |
+| float_prints_other_last_digit, view_only_role_is_refused_for_port | open | their scripts; no fix built |
+| third_try_is_refused_at_busy_site, long_block_turn_misses_its_row, caught_error_costs_block_its_turn | open | their scripts; no fix tried. The first is a regression |
+| seeds 970001908, 970002298 and 970004534 | open | last-seeds.md; they cost only time |
+| J5, J38 | open | Reproduced with three nodes on one core (journal/overload-on-one-core.md). Four causes fixed: free_rows_hold_the_clock, refusals_starve_accepted_work, overloaded_leader_hands_over, starved_probe_refuses_request (unit tests). It recovers in 2 to 6 s. Left: overloaded_site_gets_others_refused, in open.txt |
+| J40, J41, J50 | open | 55T01 and 55T02 with no fault were reproduced under overload: overloaded_site_gets_others_refused. The first setups were not rerun |
+| J46, L50 | open | Not tried. No script |
+| J64 | open | The busy machine was not tried |
+| private_batch_waits_for_slow_peer | fixed | its script |
+| block_without_turn_keeps_losing, L52 | open | Large and long blocks are fixed (large_block_keeps_losing). The script now has a block with DDL; the journal says why that stays |
+| J49 | open | New script slow_store_keeps_the_lead; the journal says why the simple fix fails. The rebuilding node was not tried |
+| one_role_holds_memory_for_messages, small_node_passes_its_budget | open | Not tried |
+| L30 | open | No script: 30,000 TRUNCATEs, meant to show it in RSS, did not end in 200 s |
+| L39, J56 | open | Not tried. No script |
+| group_is_open_beside_further_copy | fixed | script of that name |
+| backup_without_slow_port_fails | fixed | script of that name; the last attempt leaves out a moving copy |
+| closed_table_gaps | fixed | unfinished_restore_takes_writes.py |
+| time_amid_ddl_holds_whole_history | fixed | script of that name |
+| request_repeats_on_rows_from_format_10 | no fix possible | no survivor has the id in format 10; script in open.txt |
+| backup_prefers_dropped_copy | open | changed by reading to rank by record_of_dropped; never run, and no script |
+| second_loss_drops_first_ports_backup | fixed | tests/defects/backups/second_loss_drops_first_ports_backup.py; see journal/bugs/second_loss_drops_first_ports_backup.md |
+| second_loss_leaves_out_first_ports_ids | fixed | tests/defects/backups/second_loss_leaves_out_first_ports_ids.py; see journal/bugs/second_loss_leaves_out_first_ports_ids.md |
+| late_last_writes_are_left_out | fixed | tests/defects/backups/late_last_writes_are_left_out.py; see journal/bugs/late_last_writes_are_left_out.md |
+| loss_amid_handover_drops_saved_writes | fixed | tests/defects/backups/loss_amid_handover_drops_saved_writes.py; see journal/bugs/loss_amid_handover_drops_saved_writes.md |
+| wide_last_write_stops_retire | fixed | tests/defects/backups/wide_last_write_stops_retire.py; see journal/bugs/wide_last_write_stops_retire.md |
+| url_after_folder_loads_rows_without_ids | fixed | tests/defects/backups/url_after_folder_loads_rows_without_ids.py; see journal/bugs/url_after_folder_loads_rows_without_ids.md |
+| mend_drops_write_whose_id_is_confirmed | fixed | tests/defects/backups/mend_drops_write_whose_id_is_confirmed.py; see journal/bugs/mend_drops_write_whose_id_is_confirmed.md |
+| last_writes_leave_orphans | fixed | tests/defects/backups/last_writes_leave_orphans.py; see journal/bugs/last_writes_leave_orphans.md |
+| ids_outlive_abandoned_backup | fixed | tests/defects/backups/ids_outlive_abandoned_backup.py; see journal/bugs/ids_outlive_abandoned_backup.md |
+| pruned_backup_drops_last_deletions | fixed | tests/defects/backups/pruned_backup_drops_last_deletions.py; see journal/bugs/pruned_backup_drops_last_deletions.md |
+| joining_port_blocks_retire_with_backup | fixed | tests/defects/backups/joining_port_blocks_retire_with_backup.py; see journal/bugs/joining_port_blocks_retire_with_backup.md |
+| lead: deletions in a gap of the backup | fixed | same path as pruned_backup_drops_last_deletions; a real gap was not staged |
+| lead: only C named, B's last writes left out | fixed | every site gathered together is extracted; tested for ids (second_loss_leaves_out_first_ports_ids), and for last writes only after the gathering (second_loss_loads_each_backup_once) |
+| ids without a provenance confirmed after an abandoned backup; second loss before format 11; orphans among rows as gathered | open | by reading, no script; "Left" in the journal entries |
+| repeat_overtakes_handover_to_cut_off_heir | fixed | takeover/ script of that name, restaged by turns |
+| early_repeat_at_heir_doubles_group_write | fixed | takeover/ script. A repeat that conflicts in no row can still overtake a first try in flight; see its journal entry |
+| old_disk_ignores_added_port | fixed | disks/ script |
+| old_disk_does_not_ask_added_holder | fixed | disks/ script |
+| old_disk_and_file_ignore_added_port | open | New, in open.txt. Nothing on the machine names the port, so no wait rules the sale out; stopping afterwards was not tried |
+| accepted_loss_leaves_gap_in_copy | fixed | By the fix of rolled_back_holder_skips_updates; disks/ script kept |
+| port_added_again_on_empty_disks_hangs | fixed | placement/ script |
+| repeat_of_restored_id_awaits_absent_standby | fixed | takeover/ script |
+| awaited_repeat_needs_unrelated_port | fixed | takeover/ script |
+| awaited_sale_waits_for_standbys_other_copies | fixed | takeover/ script. Answers that wait across a change of leader still go by the standby's reads |
+| rolled_back_holder_skips_updates (new: wrong answer) | fixed in format 11 | its script; a_holder_that_has_gone_back_gets_again_what_it_had_confirmed. In format 10 the copy stands still |
+| accepted_loss_stops_site_for_good, L11, J2 | no fix possible in general | A holder has only its part of each transaction; argument in its entry. No new build tried. Script stays in open.txt |
+| site_on_older_term_stays_cut_off | fixed | its script. By reading, a fill or reseed begun by a lost term still waits |
+| only_admin_sites_loss_needs_restarts, L38 | fixed | its script; lost_port.rs. Needs format 11 and secrets.pub |
+| old_machine_evicts_its_replacement, L45 | fixed | its script, which now also requires that the old process ends |
+| lying_node_stops_new_leader | open | no fix built; why in its entry |
+| lead: a relay lowers a detour's format | fixed | a_program_opens_only_what_was_sealed_in_a_format_that_it_knows |
+| J30 | not reproduced | fixed earlier by receipts: repeat_at_heir_doubles_surviving_effect (no standby) says OK |
+| L26 (replaced rows) | fixed for lazy copies | a_holder_that_is_removed_while_it_runs_misses_no_answered_replan |
+| L26 (own rows, eager copies, logins) | no fix possible | a cut-off port must go on (P46); removed_holder_books_on_replaced_row.md |
+| L26 (advisory locks) | open | retired_port_keeps_advisory_lock, in open.txt; a lease would take locks away in an ordinary outage |
+| J55 | open | rotation_keeps_change_from_site, in open.txt; designed, not built |
+| leads on placement | open | TRUNCATE at the heir of the only admin site works (by hand). The rest were not tried |
+| version_repeats_under_later_primary_key | fixed | its script, and later_key_differs_from_declared_key; from format 11 |
+| version_repeats_when_row_changes_owner | fixed | its script; from format 11 |
+| feed_key_is_not_later_primary_key | fixed | its script, and later_key_differs_from_declared_key; from format 11. A corner for readers from 0 or a seq is added to feed_by_seq_misses_what_takes_no_number |
+| jdbc_splits_request_from_its_id | fixed | its script, for simple mode: queries within 1 s behind a refused id are refused |
+| jdbc_batch_outruns_its_id | no fix possible | expected failure; the traffic equals one request with an id and others with none |
+| given_id_repeats_version_at_other_owner | open | expected failure; a site cannot know another's deleted versions. The case within one site was not built |
+| scope_lifts_what_view_and_definer_guard | fixed | its script; 42501 |
+| conflict_target_and_sequence_pass_unchecked | fixed | its script, and a_finished_portal_keeps_the_tag_of_its_command |

@@ -75,10 +75,14 @@ The Rust ones were only read. All were found as strict, the changes to `roles.rs
 | its `has_suspended` | It accepts a suspension at the commit or the answer, and another member's word for an emptied node. | Kept: the old check was wrong. |
 | its `retiring.rs` | It excuses any unusable store, and SQL mixes no longer gather while the heir's leader lacks a view. | Open. |
 | `gatherings.rs` | A wait of 3 s drops the case of a source that restarts with a fresh tail. | That case has its own test. |
+| `restore_until_a_time_has_next_moment` | It checks no commit in the last 50 ms before the mistake. | Open. |
+| `lost_members_deletion_stops_all_inserts` | It lost a control and a check, and its first case. | Those two are back. The case is `lost_members_first_deletion_stops_all_inserts`, which is open. |
+
+Nobody else has yet read the changes to `rejected_row_keeps_ids_from_heir` and `backups_ids_come_only_with_its_rows`, which now expect `55T07` in place of the first answer.
 
 ## What has had no independent attempt to break it
 
-`3b184807`, `e371b138` and `e2e091c3` were read, and run only under general load. The commits after `53888c40`, which mend what the attempts on it found, have had none.
+`3b184807`, `e371b138` and `e2e091c3` were read, and run only under general load. The commits after `102a396d`, which mend what the latest tests found, have had none. Nor have the fixes of `retire --backup` since `15dc0048`.
 Each attempt so far found a regression, so expect some there. Seed 731, "a block keeps losing", failed before `3b184807` and passes after it; it was not traced.
 
 ## A real upgrade
