@@ -1,6 +1,5 @@
 //! What a frontier keeps of prepared rows and of gaps, as its copies change.
 
-
 use tidemark_base::{LayoutId, PlacementSpec};
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, FenceKind, PreparedRows};
