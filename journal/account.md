@@ -36,7 +36,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | company_certificate_makes_every_password_wrong | fixed | its script |
 | company_certificate_shuts_tools_out (new) | fixed | its script |
 | operators_are_shut_out_a_step_early | fixed | its script |
-| uncommitted_pieces_fill_memory | open | not attempted: needs a cluster-wide bound that writers keep to, or a reseed on request |
 | J4 | fixed | a_new_log_takes_no_id_from_a_garbled_admission_that_comes_before_any_hello_with_one gives J4's error without the fix; the original fuzz input was not replayed |
 | overflow checks in release | fixed | Cargo.toml; no release build made, cost not measured |
 | cut_off_port_writes_by_replaced_function | fixed | its script in tests/defects/core; a DDL answered early by its statement_timeout still has only the WARNING (by reading) |
@@ -154,10 +153,10 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | load_stores_title_and_header_as_rows | fixed | its script |
 | load_takes_second_header_for_row | fixed | its script |
 | stale_statement_fails_after_bind | fixed | its script |
-| J6 | not reached | A repeat gets `55T05` or `40003`, not its first answer: if described with changed columns before its SET, if it had other answers midway, if its advisory lock is taken, or if the id kept no answers |
+| J6 | open | It is repeat_gets_no_answer, below |
 | J68 | not reached | The review of the thrifty quorum left out five nodes and snapshot installs |
 | J71 | not reached | crates/tidemark/tests/interruptions.rs once reported a lost booking at an heir killed at the switch |
-| J79 | not reached | Four scripts may never stage: `backup_lacks_survivors_row_beneath_reseed`, `coordinator_away_at_fence_stops_group`, `queued_long_writes_are_refused`, `role_without_rights_stops_writes` |
+| J79 | not reproduced | All four staged their fault at the first try, at 6da57b33. They stay in races.txt, each with a deterministic test. uncommitted_pieces_fill_memory must now say OK |
 | J82 | not reached | The simulator's check of the standby leaves out changes of the schema and large updates, and SQL clients never await it |
 | J84 | not reached | P44's 500 ms grew by a round trip, with no planted mistake for the cap; six of 1,400 seeds in that run stopped at "a block keeps losing" (742ece62 may be the cure) |
 | J86 | not reached | Fixes with no directed test: four spins of the leader, a dropped fence, outbidding of a prepared change, a scan beside a dropped table |
