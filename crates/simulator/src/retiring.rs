@@ -170,8 +170,19 @@ impl Simulation {
     pub(crate) fn remains(&self) -> Option<Remains> {
         let (loss, mut newest) = (self.retiring.loss.clone()?, BTreeMap::<_, Position>::new());
         let is_clean = |site| loss.ends.as_ref().is_some_and(|ends| ends.get(&site).is_none_or(|end| end.is_clean));
-        let counts =
-            |site, key| self.retiring.sudden.as_ref().map_or(is_clean(site), |it| it.counts(site, is_clean(site), key));
+        // A copy whose adding was undone has never been read, and may have been sent more than any holder.
+        let was_undone = |site, key: &[u8]| {
+            let holds = |it: SiteId| {
+                let mut departure = self.mix.departure.iter();
+                it != loss.site && departure.any(|at| at.first.placement.holding(it, Fragment::of(key)).is_some())
+            };
+            let is_row = Fragment::of(key).table.layout >= LayoutId::PRIVATE;
+            is_row && !self.mix.earlier_plans.is_empty() && !holds(site) && self.placement().sites().any(holds)
+        };
+        let counts = |site, key| match &self.retiring.sudden {
+            Some(sudden) => sudden.counts(site, is_clean(site), key),
+            None => is_clean(site) && !was_undone(site, key),
+        };
         let holds = |site, key| {
             self.retiring.sudden.iter().any(|it| it.holders(Fragment::of(key)).any(|holder| holder == site))
         };
