@@ -75,10 +75,19 @@ The Rust ones were only read. All were found as strict, the changes to `roles.rs
 | its `has_suspended` | It accepts a suspension at the commit or the answer, and another member's word for an emptied node. | Kept: the old check was wrong. |
 | its `retiring.rs` | It excuses any unusable store, and SQL mixes no longer gather while the heir's leader lacks a view. | Open. |
 | `gatherings.rs` | A wait of 3 s drops the case of a source that restarts with a fresh tail. | That case has its own test. |
-| `restore_until_a_time_has_next_moment` | It checks no commit in the last 50 ms before the mistake. | Open. |
+| `restore_until_a_time_has_next_moment` | It checks no commit in the last 50 ms before the mistake. | The sleep is gone. |
 | `lost_members_deletion_stops_all_inserts` | It lost a control and a check, and its first case. | Those two are back. The case is `lost_members_first_deletion_stops_all_inserts`, which is open. |
 
-Nobody else has yet read the changes to `rejected_row_keeps_ids_from_heir` and `backups_ids_come_only_with_its_rows`, which now expect `55T07` in place of the first answer.
+### A second reading
+
+| test | verdict |
+| --- | --- |
+| `rejected_row_keeps_ids_from_heir` | As strict about its promise: the answers are exact, and the new request's 2 shows that the repeat did not run. It has gained the rejected row's request. It no longer demands the first answer for a request whose own rows all came back, which is a cost of the fix. |
+| `backups_ids_come_only_with_its_rows` | The same, after a load by hand. Its case with a copy still demands the first answer, as `request_repeats_at_heir_after_backup` does after a whole load. |
+| the two `lost_members_*` | Together they have the old cases and control, check versions too, and no longer pass if the control fails alike. Weaker in time: each write is retried for 20 s, where it had one try 7 to 13 s after the loss. The case that first showed the bug is the one that is open. |
+| `restore_until_a_time_has_next_moment` | It was weaker by 50 ms. That sleep is now one request that commits nothing, so the mistake is again the first commit, straight after the time. |
+| `replaced_rows.rs` | Weaker than it was, and than the core's own rule, which asks for an early row. No weaker than the promise, since a block has begun before it asks for a lease. The history does not say which rows were early, so it was left. |
+| `retiring.rs` | Slightly weaker. The excuse also covers a damaged store, but only at the look after 2 s: the node must still stop serving in the end, and its reads are judged. A gathering while the heir's leader lacks a view is now tried only without SQL. Its check of leftover copies is new. Both were left. |
 
 ## What has had no independent attempt to break it
 

@@ -23,8 +23,8 @@ with store() as (_, url):
         patiently(sites["A"], "CREATE TABLE own (port text PRIMARY KEY)", 60)
         sql(a := connect(sites["A"]), "INSERT INTO own VALUES ('A')")
         moment = time.time()
-        # The cluster's time may be a little behind this script's.
-        time.sleep(0.05)
+        # A node reads the wall clock before it takes requests. This one commits nothing, and ends a turn that read it before the moment.
+        sql(b, "DELETE FROM t WHERE port = 'B' AND _version < 0")
         sql(b, "DELETE FROM t WHERE port = 'B'")
         position(b) < position(a) or not_staged("B's clock does not trail")
         until = datetime.datetime.fromtimestamp(moment, datetime.UTC).isoformat()
