@@ -18,4 +18,4 @@ The mark goes when a reader gets as far as the last draw, when a `WITH` that wri
 
 **Test.** `tests/defects/sql/currval_runs_ahead_of_with_query.py`, and `crates/tidemark/tests/sessions/early_draws.rs`.
 
-**Cost.** Some right answers are refused: after a query that sorts, and so draws everything in PostgreSQL too, and after a portal that is fetched in parts. An answer has one more optional field.
+**Cost.** Some right answers are refused: after a query that draws everything in PostgreSQL too, unless [it sorts by a volatile key first](two_right_statements_are_refused.md), and after a portal that is fetched in parts. An answer has one more optional field.

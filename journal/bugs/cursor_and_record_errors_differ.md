@@ -2,7 +2,7 @@
 
 **Open.** For a while it was wrongly called [a limit](../limits-of-the-design.md).
 
-**How it shows.** A table that a cursor of the same transaction reads can still be changed if that transaction has made, rewritten or renamed it, or through another object, as by DROP INDEX or DROP SCHEMA. PostgreSQL 15 says `55006` (P96).
+**How it shows.** A table that a cursor of the same transaction reads can still be changed through another object, as by DROP INDEX or DROP SCHEMA, or if that transaction has made or rewritten it and then renames it. For a portal, one of those is enough. PostgreSQL 15 says `55006` (P96).
 A `FOR` loop that was left early failed on a later row, which [is fixed](loop_fails_on_row_it_never_reaches.md).
 `SELECT r.*` gives the fields of a record, where PostgreSQL says `42809`. A field that is named but not read is not checked for its type, where PostgreSQL says `42883`.
 A record that was given a row variable which had never been assigned has NULL fields, where PostgreSQL says `55000`.
@@ -12,7 +12,7 @@ A record that was given a row variable which had never been assigned has NULL fi
 **What was tried.** A wrong row was looked for, and none found. Beside DROP, an added, dropped or retyped column, a new index, and a rename followed by TRUNCATE or DELETE, a cursor gave the rows that it began with.
 One with `FOR UPDATE` got `0A000` if its rows had been removed or rewritten.
 
-[Plain ALTER TABLE, DROP TABLE and CREATE INDEX are now refused](schema_changes_under_open_cursor.md). That check goes by names. Applied to new tables too, it refused a sound migration, so they are left out. The rest needs cursors to be known by their tables' ids.
+[Plain ALTER TABLE, DROP TABLE and CREATE INDEX are now refused](schema_changes_under_open_cursor.md). That check [knows a cursor's tables by their ids, and a portal's by name](two_right_statements_are_refused.md).
 
 The other cases have no fix in the code. Refusing the uses of records would only stop code that gives the right rows.
 Fetching every loop in batches would make each keep the old contents of the rows that it changes, which [has already broken sound work](locking_loop_keeps_old_rows.md).

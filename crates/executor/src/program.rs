@@ -96,6 +96,9 @@ pub struct Call {
     pub is_in_block: Option<bool>,
     #[n(17)]
     pub tables_in_use: Option<Vec<String>>,
+    /// An earlier release skips this, and goes by the names.
+    #[n(19)]
+    pub cursor_tables: Option<Vec<(String, u32)>>,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -443,6 +446,7 @@ impl Call {
             has_cursors: false,
             is_in_block: None,
             tables_in_use: None,
+            cursor_tables: None,
             nesting: None,
             supply: None,
             statement_of: None,

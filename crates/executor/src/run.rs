@@ -353,6 +353,7 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
         has_cursors: call.has_cursors,
         is_in_block: call.is_in_block == Some(true),
         tables_in_use: call.tables_in_use.clone().unwrap_or_default(),
+        cursor_tables: call.cursor_tables.clone().unwrap_or_default(),
     }
 }
 

@@ -36,8 +36,8 @@ pub struct Description {
     pub looks_up_names: bool,
     /// Whether it is right only in UTC, or in the default `IntervalStyle`.
     pub assumes_formats: bool,
-    /// The tables in its own `FROM` clauses and those of its views.
-    pub tables: BTreeSet<String>,
+    /// The tables in its own `FROM` clauses and those of its views, each with the serial behind its OID.
+    pub tables: BTreeSet<(String, u32)>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

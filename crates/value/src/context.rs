@@ -20,6 +20,8 @@ pub struct SessionFacts {
     pub is_in_block: bool,
     /// For `TRUNCATE`, `ALTER`, `DROP` and `CREATE`: the tables that open cursors and portals read.
     pub tables_in_use: Vec<String>,
+    /// Those of them that only cursors read, each with the serial behind its OID. It may have been renamed since.
+    pub cursor_tables: Vec<(String, u32)>,
 }
 
 /// Make a new one, from the same two numbers, for each run of a transaction. Making one costs nothing.

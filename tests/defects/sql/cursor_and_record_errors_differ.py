@@ -10,9 +10,10 @@ ROWS, READ = [(k,) for k in range(1, 31)], "SELECT k FROM t ORDER BY k"
 CASES = [
     (f"{OPEN}; ALTER TABLE t ADD n int", "55006"),
     (f"{OPEN}; DROP TABLE t", "55006"),
+    (f"{OPEN}; ALTER TABLE t RENAME TO away; DROP TABLE away; FETCH ALL FROM c", "55006"),
     (f"{RECORD}; {READ}", "42883"),
     (f"{FIELDS}; {READ}", "42809"),
-    (f"{OPEN}; ALTER TABLE t RENAME TO away; DROP TABLE away; FETCH ALL FROM c", "55006"),
+    ("CREATE TABLE n (k int); DECLARE c CURSOR FOR TABLE n; ALTER TABLE n RENAME TO away; DROP TABLE away", "55006"),
     (f"{UNSET}; {READ}", "55000"),
 ]
 
@@ -21,7 +22,7 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     sql(client := connect(sites["A"]), "SET statement_timeout = '60s'; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 30)")
     for text, expected in CASES:
         if (got := attempt(client, f"BEGIN; {text}")) != expected:
-            assert (text, expected) not in CASES[:2], f"{text} used to be refused"
+            assert (text, expected) not in CASES[:3], f"{text} used to be refused"
             wrong.append(f"{text} gave {got}")
         sql(client, "ROLLBACK")
         assert attempt(client, READ) == ROWS, text

@@ -360,7 +360,7 @@ impl<H: Host> Session<H> {
         (call.settings, call.has_cursors) = (self.settings.changed.clone(), !self.cursors.is_empty());
         match call.statement.starts_with(&["DO", "TRUNCATE", "ALTER", "DROP", "CREATE"]) {
             Some("DO") => call.is_in_block = Some(self.block.status != BlockStatus::None),
-            Some(_) => call.tables_in_use = self.tables_in_use(),
+            Some(_) => self.name_tables_in_use(&mut call),
             None => {}
         }
         let own_id = match (&call.input, known) {
@@ -408,10 +408,14 @@ impl<H: Host> Session<H> {
     }
 
     /// Those that the open cursors and portals read, if there are any.
-    fn tables_in_use(&self) -> Option<Vec<String>> {
-        let queries = self.cursors.open_queries().chain(self.portals.open_queries());
-        let tables = BTreeSet::from_iter(queries.flat_map(|query| &query.tables));
-        (!tables.is_empty()).then(|| tables.into_iter().cloned().collect())
+    fn name_tables_in_use(&self, call: &mut Call) {
+        // A portal's statement may have been prepared when its names were other tables'.
+        let mut names = BTreeSet::from_iter(self.portals.open_queries().flat_map(|it| &it.tables).map(|it| &it.0));
+        let of_cursors = self.cursors.open_queries().flat_map(|query| &query.tables);
+        let of_cursors = BTreeSet::from_iter(of_cursors.filter(|(name, _)| !names.contains(name)));
+        names.extend(of_cursors.iter().map(|(name, _)| name));
+        call.tables_in_use = (!names.is_empty()).then(|| names.into_iter().cloned().collect());
+        call.cursor_tables = (!of_cursors.is_empty()).then(|| of_cursors.into_iter().cloned().collect());
     }
 
     fn is_watching_changes(&self) -> bool {

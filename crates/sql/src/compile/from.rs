@@ -93,7 +93,7 @@ impl Compiler<'_> {
                 self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;
                 self.tables_read.push((relation.first, table.id));
-                self.table_names.insert(table.name.clone());
+                self.table_names.insert((table.name.clone(), table.oid_serial()));
                 (Source::Table(self.scan(table, relation.first)), relation)
             }
             tree::Source::Function { name, arguments, ordinality } => {

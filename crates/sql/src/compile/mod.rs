@@ -128,7 +128,7 @@ struct Compiler<'run> {
     computed_columns: Vec<(Slot, system::Computed)>,
     /// Every table in a `FROM` so far, with the first slot of its row.
     tables_read: Vec<(Slot, TableId)>,
-    table_names: BTreeSet<String>,
+    table_names: BTreeSet<(String, u32)>,
     /// The first slot of each row that a scan fills, by the slot of its owner column.
     rows_by_owner: BTreeMap<Slot, Slot>,
     outlines: reach::Outlines,

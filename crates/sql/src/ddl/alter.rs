@@ -24,7 +24,7 @@ use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDef
 pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
     require_no_deferred_checks(name, catalog.access)?;
     let before = catalog.named_table(name)?;
-    statement.require_no_cursor_on_older(&before, "alter")?;
+    statement.require_no_cursor(&before, "alter")?;
     // At its home a table behaves as in PostgreSQL, so no write may come after the change and still use the older defaults and rules.
     if before.home.is_some() && !alterations.iter().all(|it| matches!(it, Alteration::AddColumn { .. })) {
         super::proof::hold_if_here(&before, catalog)?;

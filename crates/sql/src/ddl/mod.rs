@@ -178,17 +178,18 @@ impl Statement<'_> {
         Ok(answer?.rows)
     }
 
-    fn require_no_cursor(&self, table: &str, verb: &str) -> Result {
-        if self.context.session.tables_in_use.iter().any(|name| name == table) {
-            let message = format!("cannot {verb} table \"{table}\" while a cursor of this session reads it");
+    fn require_no_cursor(&self, table: &Table, verb: &str) -> Result {
+        let (session, name) = (&self.context.session, &table.name);
+        // A table that this transaction has made may have had another serial in the run that described the cursor.
+        let is_it = |(read, serial): &(String, u32)| *serial == table.oid_serial() && (read == name || !table.is_new());
+        // Such a table may also have taken over a name, which is all that is known of a portal's.
+        let goes_by_name =
+            session.cursor_tables.iter().all(|(read, _)| read != name) && (verb == "truncate" || !table.is_new());
+        if session.cursor_tables.iter().any(is_it) || goes_by_name && session.tables_in_use.contains(name) {
+            let message = format!("cannot {verb} table \"{name}\" while a cursor of this session reads it");
             return Err(fail(sqlstate::OBJECT_IN_USE, message).with_hint("Close the cursor first.").into());
         }
         Ok(())
-    }
-
-    /// Cursors are known by their tables' names, and a table that this transaction has made may have taken one over.
-    fn require_no_cursor_on_older(&self, table: &Table, verb: &str) -> Result {
-        if table.is_new() { Ok(()) } else { self.require_no_cursor(&table.name, verb) }
     }
 
     /// A dump turns this off, since its functions come before their tables.
@@ -225,7 +226,7 @@ fn drop_relations(
         });
         let Some(name) = found? else { continue };
         if let Some(table) = catalog.table(&name)? {
-            statement.require_no_cursor_on_older(&table, "drop")?;
+            statement.require_no_cursor(&table, "drop")?;
             removal.tables.push(table);
         }
         removal.sequences.extend(catalog.sequence(&name)?);

@@ -29,8 +29,16 @@ pub struct EarlyDraws {
     query: usize,
     serials: BTreeSet<u32>,
     latest: Option<u32>,
-    /// Whether it drew after its last row, for rows that it then left out.
-    follow_last_row: bool,
+    due_at: Progress,
+}
+
+/// How far a reader has got in a stored query.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Progress {
+    FirstRow,
+    LastRow,
+    /// It has asked for one more.
+    End,
 }
 
 impl SequenceUses {
@@ -69,7 +77,7 @@ impl<'run> Machine<'run> {
         let count = self.data_unchecked(&statement.main, wanted, sink)?;
         for write in statement.writes.iter().rev() {
             self.store(write)?;
-            self.catch_up_with_draws(write, true);
+            self.catch_up_with_draws(write, Progress::End);
         }
         // The command tag does not say whether a compare-and-set in another part has won.
         self.compared = None;
@@ -84,10 +92,10 @@ impl<'run> Machine<'run> {
             self.early_draws.retain(|early| early.query != query);
         }
         if let Some(draws) = self.draws.as_mut().filter(|_| !ahead.drawn.is_empty())
-            && let Ok(follow_last_row) = outcome
+            && let Ok(due_at) = outcome
         {
             ahead.drawn.iter().for_each(|&serial| draws.note_ahead(serial, true));
-            self.early_draws.push(EarlyDraws { query, serials: ahead.drawn.clone(), latest, follow_last_row });
+            self.early_draws.push(EarlyDraws { query, serials: ahead.drawn.clone(), latest, due_at });
         }
         outcome?;
         let uses_sequences = !(ahead.drawn.is_empty() && ahead.read.is_empty());
@@ -105,12 +113,13 @@ impl<'run> Machine<'run> {
                 row = &mut row[..width];
             }
             if unread == 0 {
-                machine.catch_up_with_draws(stored, false);
+                machine.catch_up_with_draws(stored, Progress::LastRow);
                 return offer(machine, row).inspect(|&wants_more| is_at_end = wants_more);
             }
             if !uses_sequences {
                 return offer(machine, row);
             }
+            machine.catch_up_with_draws(stored, Progress::FirstRow);
             // PostgreSQL would compute the later rows only after the reader has dealt with this one.
             let (outcome, reader) = machine.watching_sequences(|machine| offer(machine, row));
             if (reader.depends_on(&ahead) || ahead.depends_on(&reader)) && (outcome.is_ok() || machine.is_ending_query)
@@ -126,16 +135,14 @@ impl<'run> Machine<'run> {
             return Err(unsupported("stopping early in a WITH query whose functions write or lock", hint).into());
         }
         if is_at_end {
-            self.catch_up_with_draws(stored, true);
+            self.catch_up_with_draws(stored, Progress::End);
         }
         outcome
     }
 
-    /// A reader has come to the last row of `stored`, or has asked for one more. Rows past a portal's limit may never be fetched.
-    fn catch_up_with_draws(&mut self, stored: &Stored, is_at_end: bool) {
-        let is_done = |early: &EarlyDraws| {
-            early.query == std::ptr::from_ref(stored).addr() && (is_at_end || !early.follow_last_row)
-        };
+    /// Rows past a portal's limit may never be fetched.
+    fn catch_up_with_draws(&mut self, stored: &Stored, progress: Progress) {
+        let is_done = |early: &EarlyDraws| early.query == std::ptr::from_ref(stored).addr() && early.due_at <= progress;
         let done = self.early_draws.iter().position(is_done).filter(|_| self.rows_left != Some(0));
         let Some((at, draws)) = done.zip(self.draws.as_mut()) else { return };
         let EarlyDraws { serials, latest, .. } = self.early_draws.swap_remove(at);
@@ -206,15 +213,16 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    /// Returns whether it has drawn from a sequence after its last row.
-    fn store(&mut self, stored: &Stored) -> Result<bool> {
+    /// Returns how far a reader must get before PostgreSQL is sure to have made all its draws.
+    fn store(&mut self, stored: &Stored) -> Result<Progress> {
         if !self.slot(stored.memo).is_null() {
-            return Ok(false);
+            return Ok(Progress::LastRow);
         }
-        let mut draws_at_last_row = self.sequence_uses.draw_count;
+        let (mut draws_at_first_row, mut draws_at_last_row) = (None, self.sequence_uses.draw_count);
         let (mut rows, mut held) = (Vec::new(), Held::new(self.memory));
         let mut keep = |machine: &mut Self, row: &mut [Value]| {
             draws_at_last_row = machine.sequence_uses.draw_count;
+            draws_at_first_row.get_or_insert(draws_at_last_row);
             held.add_row(row)?;
             rows.push(Value::from(row.iter_mut().map(std::mem::take).collect::<Vec<_>>()));
             Ok(())
@@ -222,6 +230,13 @@ impl<'run> Machine<'run> {
         stack::with_stack(|| self.data_unchecked(&stored.statement, ALL, &mut keep))?;
         let rows = self.made(rows.into())?;
         self.set(stored.memo, rows);
-        Ok(self.sequence_uses.draw_count > draws_at_last_row)
+        // No plan can give the first row in such an order before it has computed them all.
+        let sorts_all = matches!(&stored.statement, Data::Select(query)
+            if query.sort.first().is_some_and(|key| query.outputs[key.index].is_volatile()));
+        Ok(match self.sequence_uses.draw_count {
+            count if count > draws_at_last_row => Progress::End,
+            count if sorts_all && draws_at_first_row == Some(count) => Progress::FirstRow,
+            _ => Progress::LastRow,
+        })
     }
 }

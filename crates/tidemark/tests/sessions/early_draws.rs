@@ -20,6 +20,7 @@ fn the_last_value_is_refused_until_the_next_draw_if_rows_were_left_unread() {
     for query in [
         format!("{DRAW} TABLE w LIMIT 1"),
         format!("{DRAW} SELECT EXISTS (TABLE w)"),
+        "WITH w AS (SELECT nextval('s') FROM generate_series(1, 5) ORDER BY random()) TABLE w LIMIT 1".to_owned(),
         format!("BEGIN; {DRAW} INSERT INTO o TABLE w LIMIT 4; COMMIT"),
         format!("BEGIN; {DRAW} TABLE w LIMIT 1; ROLLBACK"),
         format!("{DRAW} SELECT 1 / (v - v) FROM w"),
@@ -54,6 +55,7 @@ fn the_last_value_is_given_if_postgresql_would_have_drawn_it_too() {
         format!("{DRAW} SELECT greatest((SELECT max(v) FROM w), (TABLE w LIMIT 1))"),
         format!("{INSERT} SELECT v + 4 FROM w LIMIT 1"),
         "WITH w AS (SELECT nextval('s')) TABLE w LIMIT 1".to_owned(),
+        "WITH w AS (SELECT nextval('s') FROM generate_series(1, 5) ORDER BY 1 DESC) TABLE w LIMIT 1".to_owned(),
     ] {
         let value = wire.value(&last);
         assert_eq!([wire.value("SELECT currval('s')"), wire.value("SELECT lastval()")], [&*value; 2], "{last}");

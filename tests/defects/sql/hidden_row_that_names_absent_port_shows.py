@@ -1,0 +1,33 @@
+"""A role that may read only a view can learn the values of a hidden row, if that row names a port whose rows the site does not hold.
+
+Class: security
+Promise: docs/plans.md: "no error or function can show its reader a row that it hides".
+Cause: journal/bugs/hidden_row_that_names_absent_port_shows.md.
+Right outcome: no error quotes the hidden value, and no outcome depends on it.
+"""
+
+import psycopg2
+from defaults import attempt, cluster, connect, sql, verdict
+
+with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n") as (_, sites):
+    sql(
+        a := connect(sites["A"]),
+        """CREATE TABLE calls (port text, voyage int, destination text, ref text, PRIMARY KEY (port, voyage));
+        CREATE TABLE closures (port text PRIMARY KEY);
+        CREATE VIEW open AS SELECT * FROM calls c WHERE NOT EXISTS (SELECT FROM closures x WHERE x.port = c.destination);
+        CREATE FUNCTION tells(t text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', t; RETURN false; END $$""",
+    )
+    sql(a, "CREATE ROLE clerk LOGIN PASSWORD 'only-the-view'")
+    sql(a, "GRANT SELECT ON open TO clerk")
+    sql(a, "INSERT INTO calls VALUES ('A', 7, 'A', '17'), ('A', 8, 'B', 'SECRET')")
+    sql(connect(sites["B"]), "INSERT INTO closures VALUES ('B')")
+    clerk = connect(sites["A"], user="clerk", password="only-the-view")
+    query = "SELECT voyage FROM open WHERE port = 'A' AND {}".format
+    attempt(clerk, query("tells(ref)"))
+    assert "SECRET" not in str(clerk.notices), "a function was shown the row"
+    guesses = [attempt(clerk, query(f"ref LIKE '{it}%'")) for it in "ST"]
+    try:
+        said = str(sql(clerk, query("ref::int = 17 AND voyage + 0 = 7")))
+    except psycopg2.Error as error:
+        said = str(error).splitlines()[0]
+verdict(guesses[0] != guesses[1] or "SECRET" in said, f"a right and a wrong guess get {guesses}, and a cast gets: {said}")
