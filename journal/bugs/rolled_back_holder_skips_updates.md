@@ -14,6 +14,6 @@ The roll is taken where the writer's own copy is complete, so it spares a group'
 Emptying the copy first was given up on paper: it would lose those rows, and leave a standby with nothing meanwhile.
 
 **Cost.** One optional field in a reseed's chunk, in format 11. In format 10 the copy stands still until `tidemark upgrade`. The holder's feed has a gap, as after any reseed.
-Until the reseed ends, an eager copy answers with its old rows, since the fences were lost with the disk.
+An eager copy could still [answer with its old rows meanwhile](rolled_back_holder_reads_stale_eager_copy.md), which was fixed later.
 
 **Test.** `tests/defects/disks/rolled_back_holder_skips_updates.py`, and `a_holder_that_has_gone_back_gets_again_what_it_had_confirmed` in the simulator.

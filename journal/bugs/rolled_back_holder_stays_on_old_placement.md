@@ -9,6 +9,6 @@
 **Fix.** It takes the `Settled` step of any later placement. The adoption names the copies whose fills it has skipped, so no snapshot from before it is read there.
 A reseed from the start waits until the holder has the writer's placement, and brings the versions that are older than the copy.
 
-**Cost.** One optional field, in format 11. An eager copy is [stale until its reseed](rolled_back_holder_skips_updates.md), and such a new one is empty for that long.
+**Cost.** One optional field, in format 11. It left an eager copy [stale or empty until its reseed](rolled_back_holder_reads_stale_eager_copy.md), which was fixed later.
 
 **Test.** `tests/defects/disks/rolled_back_holder_stays_on_old_placement.py`.

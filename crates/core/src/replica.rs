@@ -263,6 +263,7 @@ mod tests {
             let step = Step { change, serial, stage, after: Tick(0) };
             let adoption = Adoption {
                 unfilled: None,
+                lost_writers: None,
                 step,
                 change: Some(self.change.clone()),
                 tables: vec![self.berths.table],

@@ -89,6 +89,9 @@ pub struct Adoption {
     /// From format 11, at a site that has gone back to before a change: the copies whose fills it has lost. A reseed brings them.
     #[n(9)]
     pub unfilled: Option<Vec<(LayoutId, OwnerId)>>,
+    /// Likewise: the writers whose rows it must not read until they have reseeded it.
+    #[n(10)]
+    pub lost_writers: Option<Vec<SiteId>>,
 }
 
 /// What a ping says of its sender's placement. All of it is committed there.

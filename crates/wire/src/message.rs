@@ -239,6 +239,9 @@ pub struct Progress {
     /// All that the writer committed up to this tick is committed in the holder's log. It is told from format 11 on.
     #[n(10)]
     pub stored_through: Option<Tick>,
+    /// From format 11, if the holder has lost rows that the stream will not bring again, and wants a reseed from the start.
+    #[n(14)]
+    pub has_lost_rows: Option<bool>,
 }
 
 /// One try at a request, as the log and the leader know it.

@@ -8,6 +8,7 @@
 //! 3. When the store has the step, transactions run again. That is about one commit after the first move.
 
 mod gathering;
+mod gone_back;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -126,6 +127,7 @@ impl Leader {
         };
         let presumed = if step.stage == Stage::Settled && step.serial > 0 { &change.new } else { &change.old };
         let skips_a_switch = self.context.base_plan.placement.spec().number < presumed.placement.number;
+        let has_gone_back = skips_a_switch && gone_back::has_lost_a_change(&self.context, step, &presumed.placement);
         let change = Some(change).filter(|_| self.context.step().is_none_or(|own| own.change != step.change));
         tracing::info!(
             change = step.change.number,
@@ -146,8 +148,16 @@ impl Leader {
         }
         self.scheduler.replan(next.clone(), self.term, host.now, &mut self.pending);
         let unfilled = (skips_a_switch && self.format() >= Format::ELEVEN).then(|| self.copies_added_by(&next));
-        let adoption =
-            Adoption { step, change, unfilled, tables: tables.into_iter().collect(), keeps_old_copies: true };
+        let lost_writers =
+            (has_gone_back && self.format() >= Format::ELEVEN).then(|| gone_back::lost_writers(&self.context, &next));
+        let adoption = Adoption {
+            step,
+            change,
+            unfilled,
+            lost_writers,
+            tables: tables.into_iter().collect(),
+            keeps_old_copies: true,
+        };
         #[cfg(debug_assertions)]
         let adoption =
             Adoption { keeps_old_copies: !crate::Mistake::EmptyCopyBeforeGathering.is_planted(), ..adoption };

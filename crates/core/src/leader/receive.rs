@@ -89,7 +89,8 @@ impl Leader {
         if self.recognition.is_waiting()
             || !follows_on
             || !is_genuine
-            || progress.base <= inbox.received
+            || progress.base < inbox.received
+            || progress.base == inbox.received && !(inbox.has_lost_rows() && chunk.whole_under.is_some())
             || self.must_drop(host, &chunk.items)
             || progress.chunk > 0 && self.has_no_room_for(writer, Carrier::Reseed(progress.base), &chunk.items)
             || self.lacks_schema(chunk.schema)

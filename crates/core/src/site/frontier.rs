@@ -401,6 +401,9 @@ impl Frontier {
         self.is_changing = step.stage != Stage::Settled;
         Arc::make_mut(&mut self.new_copies).adopt(next, adoption, site, self.early.tick);
         self.inboxes.adopt(next, step.stage, site);
+        for &writer in adoption.lost_writers.iter().flatten() {
+            self.inboxes.get_mut(writer).lost_rows_under = Some(next.spec().number);
+        }
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
         let is_received =
@@ -604,6 +607,9 @@ impl Frontier {
         let mut current = end.promises.clone();
         Arc::make_mut(&mut current.fences).extend(inbox.reseed_fences.take().into_iter().flatten());
         inbox.reseed = None;
+        if inbox.lost_rows_under.take_if(|_| chunk.whole_under.is_some()).is_some() {
+            inbox.floor = inbox.floor.max(end.exact_from);
+        }
         inbox.receive_through(end.through, None, end.stamp);
         inbox.reseed_ledger(&current, end.through);
         inbox.last_update = [end.early_position, end.position];

@@ -53,7 +53,7 @@ pub(crate) struct Inbox {
     /// The newest version that any reseed has brought.
     #[cbor(n(8), default)]
     pub(super) newest_reseeded: Position,
-    /// Whether the writer has been removed while it had prepared rows here, or before its stream brought the rows of a change.
+    /// Whether the writer has been removed while it had prepared rows here, or before it brought the rows of a change, or lost ones.
     #[cbor(n(9), default)]
     lacks_prepared: bool,
     /// This site's part of the rows of the writer's changes of the schema that it has adopted, until the stream brings them.
@@ -83,6 +83,9 @@ pub(crate) struct Inbox {
     pub(super) inheritance: Option<Inheritance>,
     #[cbor(n(25), with = "adapter", default)]
     pub(super) ledger: Arc<Ledger>,
+    /// The placement with which the site found that it had lost rows of this writer's, until a reseed from the start has ended.
+    #[n(29)]
+    pub(super) lost_rows_under: Option<u32>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,
@@ -109,6 +112,11 @@ impl Inbox {
             }
             (self.received, self.tenure, self.stamp) = (through, tenure, stamp);
         }
+    }
+
+    /// Whether the copies lack rows at every position, whatever the marks and fences say.
+    pub fn has_lost_rows(&self) -> bool {
+        self.lost_rows_under.is_some()
     }
 
     /// Whether the writer's update at `position` has come, as far as its stream shows.
@@ -140,7 +148,8 @@ impl Inbox {
             return StreamEnd::NOTHING;
         }
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
-        let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
+        let is_whole = self.reseed.is_none() && !self.has_lost_rows();
+        let is_clean = is_whole && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
         let tenure = self.tenure.map(|tenure| tenure.0);
         let (earlier_tenures, record_of_dropped) = (self.earlier_tenures, self.received_of_dropped.0);
         let (is_filled, has_settled) = (inheritance.is_some(), self.has_settled);
@@ -176,12 +185,13 @@ impl Inbox {
             return;
         }
         self.lacks_prepared |= std::mem::take(&mut self.promises).prepared.is_some();
+        self.lacks_prepared |= self.lost_rows_under.take().is_some();
         self.reseed_fences = None;
     }
 
     /// If `at` is in a gap that a reseed left, the last position before the gap.
     pub fn exact_before(&self, at: Position) -> Option<Position> {
-        if at < self.floor {
+        if at < self.floor || self.has_lost_rows() {
             return Some(Position::MIN);
         }
         self.gap.filter(|&(from, to)| from < at && at < to).map(|(from, _)| from)

@@ -262,6 +262,7 @@ impl Contact {
             accepted: pending.inbox(site).received,
             visible_through: inbox.promises.marks.late.min(sight.through),
             reseed: inbox.reseed,
+            has_lost_rows: inbox.has_lost_rows().then_some(true),
             gap: for_leader(self.gap),
             relayed: for_leader(self.relayed),
             tenure: pending.inbox(site).tenure,

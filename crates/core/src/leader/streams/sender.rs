@@ -127,7 +127,7 @@ impl Sender {
         if !self.check_progress(holder, progress, outbox) {
             return;
         }
-        let has_gone_back = outbox.has_gone_back(holder, progress.accepted);
+        let has_gone_back = outbox.has_gone_back(holder, progress.accepted) || progress.has_lost_rows == Some(true);
         let is_void = |it: &Cursor| progress.accepted < it.confirmed || it.gone_back.is_some() != has_gone_back;
         if self.cursors.get(&holder).is_some_and(is_void) {
             self.cursors.remove(&holder);
@@ -244,7 +244,7 @@ impl Sender {
                 continue;
             }
             // The stream would go on from after what it has lost.
-            if state.outbox.has_gone_back(holder, cursor.sent) {
+            if cursor.gone_back.is_some() || state.outbox.has_gone_back(holder, cursor.sent) {
                 continue;
             }
             let (addressed, needless) =

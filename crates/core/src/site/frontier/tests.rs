@@ -25,8 +25,17 @@ fn prepared_rows_of_a_new_copy_are_cleared_with_it() {
         let spans = [Fragment { table, owner: old.owner_of(writer) }.span()].into();
         let mut frontier = Frontier::new(site, old.rank(site));
         frontier.inboxes.get_mut(writer).promises.prepared = Some(PreparedRows { position: Position::MIN, spans });
-        frontier
-            .adopt(&next, &Adoption { step, change: None, unfilled: None, tables: Vec::new(), keeps_old_copies: true });
+        frontier.adopt(
+            &next,
+            &Adoption {
+                step,
+                change: None,
+                unfilled: None,
+                lost_writers: None,
+                tables: Vec::new(),
+                keeps_old_copies: true,
+            },
+        );
         assert_eq!(frontier.inbox(writer).promises.prepared.is_some(), is_kept);
     }
 }

@@ -37,7 +37,7 @@ pub(super) struct Cursor {
     pub reseed: Option<Reseed>,
     /// An earlier reseed has brought the holder all that this site committed before this position.
     pub complete_before: Position,
-    /// When it first and last said that it lacks records which it has confirmed, if it has said nothing else.
+    /// When it first and last said that it lacks records or rows which it has confirmed, if it has said nothing else.
     pub gone_back: Option<(Moment, Moment)>,
 }
 
@@ -103,7 +103,9 @@ impl Cursor {
         if let Some(reseed) = &mut self.reseed {
             reseed.note_progress(progress.reseed);
         }
-        if let Some(reseed) = self.reseed.take_if(|reseed| reseed.is_done(progress.confirmed)) {
+        // A holder that has lost rows may have had all of the stream before the reseed began.
+        let is_whole = progress.has_lost_rows != Some(true);
+        if let Some(reseed) = self.reseed.take_if(|reseed| is_whole && reseed.is_done(progress.confirmed)) {
             self.complete_before = reseed.complete_before(progress.confirmed);
             return true;
         }

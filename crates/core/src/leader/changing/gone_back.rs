@@ -1,0 +1,34 @@
+//! What a site has lost if it is back on disks from before a change of placement, and takes a later step without the earlier ones.
+//!
+//! It lacks the fills of its new copies, and the fences of its eager ones. No mark need keep a reader from either.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::{Fragment, LayoutId, PlacementSpec, SiteId, Stage, TableId};
+use tidemark_wire::change::Step;
+
+use crate::context::Context;
+
+/// Whether only lost disks explain that the site never switched to the placement which `step` has `presumed`. A site that was merely away
+/// can skip a change that was undone or only closed a retirement, or go from its fence to a removal.
+/// One that joins had no part in what came before.
+pub(super) fn has_lost_a_change(own: &Context, step: Step, presumed: &PlacementSpec) -> bool {
+    let was_there = presumed.sites.iter().any(|(name, _)| name == own.name(own.site));
+    let is_fenced = own.step().is_some_and(|it| it.stage == Stage::Fence && it.change.number == presumed.number);
+    let closed = |spec| PlacementSpec { loss: None, other_losses: Vec::new(), ..spec };
+    let differs = closed(own.base_plan.placement.spec().renewed_as(presumed)) != closed(presumed.clone());
+    step.stage == Stage::Settled && step.serial > 0 || was_there && !is_fenced && differs
+}
+
+/// The writers of the copies that are new or eager under `next`.
+pub(super) fn lost_writers(own: &Context, next: &Context) -> Vec<SiteId> {
+    let (placement, mut lost) = (next.placement(), BTreeSet::new());
+    for (layout, owner, held) in placement.holdings(own.site) {
+        let fragment = Fragment { table: TableId { layout, serial: 1 }, owner };
+        if layout >= LayoutId::PRIVATE && !placement.is_sealed(fragment) {
+            let is_new = own.holding(fragment).is_none();
+            lost.extend(placement.writers(owner).iter().filter(|it| is_new || !held.marked_writers.contains(it)));
+        }
+    }
+    lost.into_iter().filter(|&writer| writer != own.site && placement.has_site(writer)).collect()
+}
