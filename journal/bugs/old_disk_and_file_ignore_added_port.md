@@ -1,12 +1,17 @@
-# A site with an old disk and an old file ignores a port that has been added since
+# A site with an old disk and an old file ignored a port that had been added since
 
 **Who found it.** Reading the fix of [the same case with a new file](old_disk_ignores_added_port.md).
 
-**How it showed.** A's only disk and its cluster file were from before B was added. A sold a slot again, and ran on. It takes a site in whose reach is no port that it knows of and that has more of its stream.
+**How it showed.** A's only disk and its cluster file were from before B was added. A sold a slot again, and ran on. With a third port that A knew, it stopped in time.
 
-**Cause.** Nothing on A's machine has B's name or address. A cannot call it, and the handshake turns B's calls away.
+**Cause.** Nothing on A's machine has B's name or address. A cannot call it, and the handshake turned B's calls away.
 
-**Fix.** None. Until B calls, A cannot tell this from a cluster that never grew, and B's call may come any time later. So no wait rules the sale out. A could stop afterwards, but only on the word of a
-node that it cannot name, and whose call looks like that of a port that is about to join. That was not tried. Give the nodes the new file after adding a port.
+**Fix.** A dialer's greeting says how much of the listener's stream it has (`Keepsake`). An unknown caller is still turned away, but if it proves the secret and has more than the site's log, the site stops.
+With certificates it must also show the site's own stamp, so a node that has been taken over cannot make that up. A port that is about to join has nothing to show.
+A restarted site that knows of no other waits 1.35 s for such a call, as others wait for a silent site.
 
-**Test.** `tests/defects/disks/old_disk_and_file_ignore_added_port.py`.
+We had thought that no wait could help, since the call may come at any time. But the same holds for a known site that is cut off, and a port that is in reach dials about three times a second.
+
+**Cost.** One optional field, in format 11. A cluster of one site serves 1.35 s later after all its nodes have restarted. If the port's call takes longer than that, the site serves until it comes.
+
+**Test.** `tests/defects/disks/old_disk_and_file_ignore_added_port.py`, and `a_strangers_keepsake_counts_only_with_the_secret` in `server/src/peer/handshake.rs`.

@@ -17,18 +17,18 @@ SELL = "UPDATE slots SET buyer = '{}' WHERE port = 'A' AND buyer IS NULL"
 BOTH = "[sites]\nA = 1\nB = 1\n[links]\nA.B = 150\n"
 
 
-def check(first_file, maker, has_old_file=False):
+def check(first_file, maker, has_old_file=False, sites_after=BOTH):
     with cluster(first_file, "--memory", "128") as (folder, sites):
         a, node = sites["A"], sites["A"]["nodes"][0]
         command = Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1]
         patiently(sites[maker], "CREATE TABLE slots (port text PRIMARY KEY, buyer text)")
         patiently(a, BUYER), patiently(a, "INSERT INTO slots VALUES ('A')")
         if "control" in sys.argv:
-            apply(folder, BOTH + '[standby]\nA = "B"\n').check_returncode()
+            apply(folder, sites_after + '[standby]\nA = "B"\n').check_returncode()
         fault(folder, "kill", "A"), shutil.copytree(node["data_dir"], f"{folder}/old"), fault(folder, "start", "A")
         file = next(Path(it.rpartition("=")[2]) for it in command if it.endswith(".toml"))
         old_text = file.read_text()
-        patiently(a, BUYER), apply(folder, BOTH + '[standby]\nA = "B"\n').check_returncode()
+        patiently(a, BUYER), apply(folder, sites_after + '[standby]\nA = "B"\n').check_returncode()
         patiently(a, "SET tidemark.await_standby = on; " + SELL.format("first"))
         patiently(sites_of(folder)["B"], BUYER) == [("first",)] or not_staged("the sale has not reached the standby")
         fault(folder, "kill", "A"), shutil.rmtree(node["data_dir"]), shutil.move(f"{folder}/old", node["data_dir"])

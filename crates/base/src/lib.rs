@@ -39,8 +39,8 @@ pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{
-    Copies, Cut, EarlierTenures, Gathering, Heirs, Holding, LastUpdates, Lineage, Loss, Mode, Placement, PlacementSpec,
-    Remains, Stage, StreamEnd, Survivor, Withheld,
+    Copies, Cut, EarlierTenures, Gathering, Heirs, Holding, LastUpdates, Lineage, Loss, Mode, PartSet, Placement,
+    PlacementSpec, Remains, Stage, StreamEnd, Survivor, Withheld,
 };
 pub use plan::{FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;

@@ -18,7 +18,7 @@ pub use self::changing::Stage;
 pub use self::cuts::{Cut, Gathering, LastUpdates};
 pub use self::lineage::Lineage;
 pub use self::losing::{Heirs, Remains, Survivor};
-pub use self::retiring::{Copies, EarlierTenures, Loss, StreamEnd, Withheld};
+pub use self::retiring::{Copies, EarlierTenures, Loss, PartSet, StreamEnd, Withheld};
 use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId, TableId};
 
 /// A placement by name. All that the data on a node's disk depends on is here.

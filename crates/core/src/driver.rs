@@ -18,7 +18,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Executor, Format, Formats, Moment, NodeId, Plan, Tick};
 use tidemark_wire::client::LockerId;
-use tidemark_wire::message::Body;
+use tidemark_wire::message::{Body, Keepsake};
 
 #[cfg(doc)]
 use crate::DiskError;
@@ -82,6 +82,8 @@ pub enum Input {
     },
     /// The connection from a node was closed at its end. A hint that shortens a failover.
     Disconnected(NodeId),
+    /// A node of a site that this one does not know has called, with the cluster's secret. Only a leader acts on it.
+    StrangerCalled(tidemark_base::SiteId, Keepsake),
     /// Proposes to all sites that they write these tables in their late lanes. Only a leader acts on it, and a choice that
     /// the sites make later from their traffic replaces it.
     ChooseLanes(LateTables),

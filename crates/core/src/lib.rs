@@ -68,6 +68,7 @@ pub use tidemark_wire::client::{
     CopiesRead, Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Reliance, Request, RowRequest, RowTurn,
     RowUses, Sender, Ticket,
 };
+pub use tidemark_wire::message::Keepsake;
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;
 pub use tuning::{ClockTuning, LeaseTuning, Limits, Sizes, Timeouts, Tuning, Upkeep};

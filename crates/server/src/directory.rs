@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tidemark_base::{Address, Format, Formats, NodeId, Plan, PlanSpec, SiteId, Warrant, Warrants};
+use tidemark_core::Keepsake;
 
 pub struct Directory {
     node: NodeId,
@@ -25,6 +26,8 @@ struct Known {
     /// The sites that have said that this one has been removed.
     tellers: BTreeSet<SiteId>,
     warrants: Warrants,
+    /// As of the last time that each site was dialed.
+    keepsakes: BTreeMap<SiteId, Keepsake>,
 }
 
 #[derive(Clone)]
@@ -45,6 +48,7 @@ impl Directory {
             announced: BTreeMap::new(),
             tellers: BTreeSet::new(),
             warrants: Warrants::new(),
+            keepsakes: BTreeMap::new(),
         });
         let directory = Self { node, configured, known };
         directory.follow(&directory.configured, None);
@@ -107,6 +111,14 @@ impl Directory {
     pub fn warrant_for(&self, site: SiteId) -> Option<Warrant> {
         let known = self.known.read();
         known.warrants.get(known.plan.placement.site_name(site)).copied()
+    }
+
+    pub fn note_keepsake(&self, site: SiteId, keepsake: Keepsake) {
+        self.known.write().keepsakes.insert(site, keepsake);
+    }
+
+    pub fn keepsake_of(&self, site: SiteId) -> Option<Keepsake> {
+        self.known.read().keepsakes.get(&site).copied()
     }
 
     /// Notes that `teller` says that this site has been removed, and shows no warrant.

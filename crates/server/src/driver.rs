@@ -135,7 +135,12 @@ impl Driver {
             outputs.drain(..).for_each(|output| self.carry_out(output));
             self.begin_log_writes();
         }
-        let dial = |peer| self.services.switchboard.dial(peer);
+        let dial = |peer: tidemark_base::NodeId| {
+            if let Some(keepsake) = self.node.keepsake_of(peer.site) {
+                self.services.directory.note_keepsake(peer.site, keepsake);
+            }
+            self.services.switchboard.dial(peer)
+        };
         let patience = self.node.patience();
         self.services.network.flush_with(clock::now(), patience, dial);
         self.services.network.keep_in_touch(now, dial);

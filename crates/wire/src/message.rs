@@ -244,6 +244,19 @@ pub struct Progress {
     pub has_lost_rows: Option<bool>,
 }
 
+/// How much of a site's stream a caller has. It is shown to a node that may not know the caller, and so takes no ping from it.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Keepsake {
+    #[n(0)]
+    pub stream_id: StreamId,
+    #[n(1)]
+    pub received: StreamNumber,
+    #[n(2)]
+    pub tenure: Option<Tenure>,
+    #[n(3)]
+    pub stamp: Option<Stamp>,
+}
+
 /// One try at a request, as the log and the leader know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Origin {

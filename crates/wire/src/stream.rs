@@ -318,7 +318,12 @@ pub struct ReseedEnd {
     /// After a [`Roll`]: the highest `_version` that a deletion has had in each fragment.
     #[n(9)]
     pub deleted: Option<Vec<(Fragment, u64)>>,
+    /// Likewise: where the changes end that former writers made to its rows.
+    #[n(10)]
+    pub former_feeds: Option<Vec<FormerFeed>>,
 }
+
+pub type FormerFeed = ((Fragment, SiteId, Sequence), FeedEnd);
 
 /// How many changes one sequence of one writer has made to a fragment up to some point, and where the last of them is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -514,7 +519,10 @@ impl ReseedChunk {
             _ => item.is_from(writer, placement),
         };
         let mut deleted = self.end.iter().flat_map(|end| end.deleted.iter().flatten());
+        let mut former_feeds = self.end.iter().flat_map(|end| end.former_feeds.iter().flatten());
         self.items.iter().all(may_carry)
+            && former_feeds
+                .all(|&((fragment, ..), end)| end.count <= COUNT_MAX && placement.may_write(writer, fragment))
             && deleted.all(|&(fragment, number)| number <= COUNT_MAX && placement.may_write(writer, fragment))
             && self.roll.iter().map(|roll| &roll.span).all(|span| {
                 is_writable(&span.start, writer, placement)
@@ -602,6 +610,7 @@ mod tests {
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: vec![Item::Update(Update::whole(position, writes))],
                 end: Some(ReseedEnd {
+                    former_feeds: None,
                     deleted: None,
                     stamp: None,
                     through: StreamNumber(1),

@@ -210,6 +210,9 @@ impl PlacementSpec {
                 }
             }
         }
+        for (place, holders) in loss.holders.values_mut().enumerate() {
+            holders.retain(|site| !ends.get(site).and_then(|end| end.unfilled).is_some_and(|it| it.has(place)));
+        }
         let record_of = |site: &SiteId| ends.get(site).map_or(0, |end| end.record);
         let record_of_dropped = |site: &SiteId| ends.get(site).map_or(0, |end| end.record_of_dropped);
         let has_settled = |site: &SiteId| ends.get(site).is_some_and(|end| end.has_settled);

@@ -109,6 +109,29 @@ pub struct StreamEnd {
     #[cbor(decode_with = "Decode::decode", nil = "LastUpdates::nil")]
     #[serde(skip)]
     pub last_updates: LastUpdates,
+    /// The copies of which the survivor has nothing, since it went back to disks from before their fills. Since format 11.
+    #[n(12)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfilled: Option<PartSet>,
+}
+
+/// Some of a loss's [`holders`](Loss::holders) keys, by their places. It has room for the first 512.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct PartSet([u64; 8]);
+
+impl PartSet {
+    pub fn of(loss: &Loss, parts: &BTreeSet<(LayoutId, OwnerId)>) -> Self {
+        let mut set = Self::default();
+        for (place, key) in loss.holders.keys().enumerate().take(64 * set.0.len()) {
+            set.0[place / 64] |= u64::from(parts.contains(key)) << (place % 64);
+        }
+        set
+    }
+
+    pub(super) fn has(&self, place: usize) -> bool {
+        self.0.get(place / 64).is_some_and(|word| word & (1 << (place % 64)) != 0)
+    }
 }
 
 /// See [`StreamEnd::earlier_tenures`].
@@ -134,6 +157,7 @@ impl StreamEnd {
         record_of_dropped: 0,
         has_settled: false,
         last_updates: LastUpdates(None),
+        unfilled: None,
     };
 
     /// Whether both survivors are known to have had all of the same records, and nothing else.

@@ -87,6 +87,7 @@ impl Leader {
         self.contacts.replan(context.clone(), now);
         self.sender.replan(context.clone(), now, &replica.state.outbox);
         self.recognition.replan(context.clone());
+        self.canvass.replan(context);
         self.schema.replan(context.clone());
         (self.readiness, self.fills) = (Readiness::new(context), Fills::default());
     }

@@ -30,7 +30,7 @@ use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Stage, Tick};
 use tidemark_consensus::Incarnation;
 use tidemark_wire::change::Step;
 use tidemark_wire::event::{Event, GarbageCollection};
-use tidemark_wire::message::{GatewayMessage, Origin, Ping};
+use tidemark_wire::message::{GatewayMessage, Keepsake, Origin, Ping};
 use tidemark_wire::schema::{ChangeNumber, Content, SchemaMessage};
 use tidemark_wire::stream::{Record, StreamId};
 
@@ -282,7 +282,7 @@ impl Leader {
         }
         let Some(progress) = self.contacts.hear(host.now, host.time, from, ping) else { return Ok(()) };
         self.hear_placement(host, from.site, &ping.placement);
-        self.canvass.hear(from.site);
+        self.canvass.hear_known(host.now, from.site, ping, &host.replica.view);
         // An emptied site says why it waits. The progress of its lost stream would only make it stop.
         if !self.recognition.is_waiting() && !may_forget_us(&host.replica.context, ping) {
             self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
@@ -299,6 +299,14 @@ impl Leader {
             self.sender.note_doubt(site);
         }
         self.canvass.hear(site);
+    }
+
+    /// Takes in the call of a `site` that neither the log nor this node's cluster file has.
+    pub fn handle_stranger(&mut self, host: &Host, site: SiteId, keepsake: Keepsake) {
+        let state = &host.replica.state;
+        if state.frontier.stream_id == Some(keepsake.stream_id) {
+            self.sender.check_keepsake(site, keepsake, &state.outbox);
+        }
     }
 
     /// A site that may have lost its data may have lost its votes too, so it casts none. A new site learns from the log that it joins.
@@ -454,7 +462,7 @@ impl Leader {
         self.sender.note_marks(host.replica.state.frontier.own.marks, &self.clocks, is_beat);
         if is_beat {
             self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;
-            self.canvass.poll(host.now, &self.context, &mut self.contacts, host.outputs);
+            self.canvass.poll(host, &self.context, &mut self.contacts);
             self.contacts.need_those_with_business(host.now, &host.replica.state);
         }
         if is_beat || self.driver.has_news {

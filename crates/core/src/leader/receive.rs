@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Lane, SiteId, Stage};
+use tidemark_base::{Fragment, Lane, SiteId, Stage};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::Body;
 use tidemark_wire::promises::{FenceKind, Sites};
@@ -35,7 +35,7 @@ impl Leader {
         }
         let inbox = self.pending.frontier.inbox(writer);
         let is_genuine = inbox.stream_id.is_none_or(|stream_id| stream_id == packet.stream_id);
-        let Some(after) = destination.after.filter(|_| is_genuine) else { return };
+        let Some(after) = destination.after.filter(|_| is_genuine && !inbox.has_lost_rows()) else { return };
         if after > inbox.received {
             return self.contacts.note_gap(host.now, writer, packet.sent);
         }
@@ -121,7 +121,7 @@ impl Leader {
         let new_copies = &self.pending.frontier.new_copies;
         let was_streamed = |update: &Update| {
             placement.is_committer(writer, update.position)
-                && !update.fragments().any(|fragment| new_copies.is_newer_than(update.position, fragment))
+                && !update.fragments().any(|fragment| new_copies.came_after(update.position, fragment))
         };
         let has_had = |it: &Update| inbox.has_had(it.position) && (chunk.whole_under.is_none() || was_streamed(it));
         // A version that came before must not come again: a deletion that hid it may since have been collected.
@@ -135,6 +135,10 @@ impl Leader {
         let (site, items) = (self.context.site, chunk.items.iter());
         chunk.items = items.filter_map(|item| item.part_for(&[site], placement)).filter_map(unless_had).collect();
         chunk.end.iter_mut().for_each(|end| end.feeds.retain(|&(fragment, ..)| placement.receives(site, fragment)));
+        let former_feeds = chunk.end.iter_mut().flat_map(|end| &mut end.former_feeds);
+        let is_due =
+            |it: Fragment, former| placement.receives(site, it) && !placement.writers(it.owner).contains(&former);
+        former_feeds.for_each(|feeds| feeds.retain(|&((fragment, former, _), _)| is_due(fragment, former)));
         let is_marked = placement.holdings(site).any(|(.., held)| held.marked_writers.contains(&writer))
             || self.pending.frontier.is_home(placement, writer);
         // The site may have said that it is ready to switch, and cannot take that back.

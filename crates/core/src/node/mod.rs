@@ -135,6 +135,9 @@ impl Node {
                 self.consensus.handle_disconnect(now, node.member)
             }
             Input::Disconnected(_) => {}
+            Input::StrangerCalled(site, keepsake) => {
+                self.with_leader(now, |leader, host| leader.handle_stranger(host, site, keepsake));
+            }
             Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, host| leader.choose_lanes(host, late))),
             Input::Suspend(peer) => drop(self.with_leader(now, |leader, host| leader.suspend(host, peer))),
             Input::ChangePlan(plan) => {
@@ -257,6 +260,13 @@ impl Node {
 
     pub fn warrants(&self) -> &tidemark_base::Warrants {
         &self.replica.state.frontier.changes.course.warrants
+    }
+
+    /// What to show in a call to `site`, for [`Input::StrangerCalled`].
+    pub fn keepsake_of(&self, site: tidemark_base::SiteId) -> Option<crate::Keepsake> {
+        let inbox = self.replica.state.frontier.inbox(site);
+        let stream_id = inbox.stream_id.filter(|_| self.format() >= tidemark_base::Format::ELEVEN)?;
+        Some(crate::Keepsake { stream_id, received: inbox.received, tenure: inbox.tenure, stamp: inbox.stamp })
     }
 
     /// What the changes with this number that the site has learned of were to lead to. It reads the store.

@@ -115,6 +115,9 @@ impl Feed {
                     for &(fragment, sequence, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
                         skip(self, &mut updates, (fragment, *writer, sequence), end, true);
                     }
+                    for &(strand, end) in chunk.end.iter().flat_map(|end| end.former_feeds.iter().flatten()) {
+                        skip(self, &mut updates, strand, end, false);
+                    }
                 }
                 Event::Unshelve { .. } => {}
                 Event::Fill { chunk, .. } => {

@@ -398,11 +398,14 @@ impl Frontier {
         self.forget_late_terms(is_gone);
         next.spec().losses().for_each(|loss| self.keep_inheritance(next, loss));
         self.suspended.retain(|peer| next.has_site(*peer));
-        self.is_changing = step.stage != Stage::Settled;
+        let was_changing = std::mem::replace(&mut self.is_changing, step.stage != Stage::Settled);
         Arc::make_mut(&mut self.new_copies).adopt(next, adoption, site, self.early.tick);
         self.inboxes.adopt(next, step.stage, site);
         for &writer in adoption.lost_writers.iter().flatten() {
-            self.inboxes.get_mut(writer).lost_rows_under = Some(next.spec().number);
+            // A disk from amid the change may have part of a fill, and a group's other members may send theirs.
+            let unfilled =
+                adoption.unfilled.iter().flatten().filter(|it| !was_changing && next.writers(it.1) == [writer]);
+            self.inboxes.get_mut(writer).lost_rows.get_or_insert_default().unfilled.extend(unfilled);
         }
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
@@ -592,6 +595,7 @@ impl Frontier {
         inbox.stream_id = Some(chunk.stream_id);
         inbox.reseed = Some(chunk.progress);
         inbox.reseed_chunks += 1;
+        inbox.lost_rows.iter_mut().filter(|_| !chunk.items.is_empty()).for_each(|lost| lost.unfilled.clear());
         for item in &chunk.items {
             if let Item::Update(update) = item {
                 inbox.newest_reseeded = inbox.newest_reseeded.max(update.position);
@@ -607,7 +611,7 @@ impl Frontier {
         let mut current = end.promises.clone();
         Arc::make_mut(&mut current.fences).extend(inbox.reseed_fences.take().into_iter().flatten());
         inbox.reseed = None;
-        if inbox.lost_rows_under.take_if(|_| chunk.whole_under.is_some()).is_some() {
+        if inbox.lost_rows.take_if(|_| chunk.whole_under.is_some()).is_some() {
             inbox.floor = inbox.floor.max(end.exact_from);
         }
         inbox.receive_through(end.through, None, end.stamp);

@@ -1,12 +1,13 @@
 //! A site's inboxes, by writer. Only those that something has come to take any room, because every log entry's view
 //! copies them all, and a site hears from its partners alone however many sites there are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    EarlierTenures, Format, Fragment, Lane, LastUpdates, Moment, Placement, Position, SiteId, Stage, StreamEnd, adapter,
+    EarlierTenures, Format, Fragment, Lane, LastUpdates, LayoutId, Moment, OwnerId, PartSet, Placement, Position,
+    SiteId, Stage, StreamEnd, adapter,
 };
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
@@ -83,9 +84,9 @@ pub(crate) struct Inbox {
     pub(super) inheritance: Option<Inheritance>,
     #[cbor(n(25), with = "adapter", default)]
     pub(super) ledger: Arc<Ledger>,
-    /// The placement with which the site found that it had lost rows of this writer's, until a reseed from the start has ended.
+    /// Until a reseed from the start has ended.
     #[n(29)]
-    pub(super) lost_rows_under: Option<u32>,
+    pub(super) lost_rows: Option<Box<LostRows>>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,
@@ -97,6 +98,17 @@ pub(crate) struct Inheritance {
     /// Whether the stream has caught up with the fill. Until then the copy may have part of a transaction.
     #[n(0)]
     pub is_clean: bool,
+}
+
+/// The site has gone back to disks from before a change of placement, and lacks rows that the stream will not bring again.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(super) struct LostRows {
+    /// The copies of which it has nothing at all.
+    #[n(0)]
+    pub unfilled: BTreeSet<(LayoutId, OwnerId)>,
+    /// The same, once the writer has been removed. No reseed will come then, and the retirement says what may be read.
+    #[n(1)]
+    pub at_removal: Option<PartSet>,
 }
 
 static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
@@ -116,7 +128,7 @@ impl Inbox {
 
     /// Whether the copies lack rows at every position, whatever the marks and fences say.
     pub fn has_lost_rows(&self) -> bool {
-        self.lost_rows_under.is_some()
+        self.lost_rows.as_ref().is_some_and(|it| it.at_removal.is_none())
     }
 
     /// Whether the writer's update at `position` has come, as far as its stream shows.
@@ -147,9 +159,19 @@ impl Inbox {
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
             return StreamEnd::NOTHING;
         }
+        // Its place in the stream says nothing of what it has.
+        if let Some(lost) = &self.lost_rows {
+            let (last_updates, has_settled) = (LastUpdates(Some([Position::MIN; 2])), self.has_settled);
+            return StreamEnd {
+                is_clean: false,
+                unfilled: lost.at_removal,
+                last_updates,
+                has_settled,
+                ..StreamEnd::NOTHING
+            };
+        }
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
-        let is_whole = self.reseed.is_none() && !self.has_lost_rows();
-        let is_clean = is_whole && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
+        let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
         let tenure = self.tenure.map(|tenure| tenure.0);
         let (earlier_tenures, record_of_dropped) = (self.earlier_tenures, self.received_of_dropped.0);
         let (is_filled, has_settled) = (inheritance.is_some(), self.has_settled);
@@ -162,6 +184,7 @@ impl Inbox {
             record_of_dropped,
             has_settled,
             last_updates: LastUpdates((format >= Format::ELEVEN).then_some(self.last_update)),
+            unfilled: None,
         }
     }
 
@@ -179,13 +202,15 @@ impl Inbox {
     }
 
     /// The writer has been removed. Nothing more will come, so its promises hold up no read. The gaps in its rows remain.
-    fn close(&mut self) {
+    fn close(&mut self, loss: Option<&tidemark_base::Loss>) {
         #[cfg(debug_assertions)]
         if crate::Mistake::KeepLostFences.is_planted() {
             return;
         }
         self.lacks_prepared |= std::mem::take(&mut self.promises).prepared.is_some();
-        self.lacks_prepared |= self.lost_rows_under.take().is_some();
+        if let Some(LostRows { unfilled, at_removal }) = self.lost_rows.as_deref_mut() {
+            at_removal.get_or_insert_with(|| loss.map(|loss| PartSet::of(loss, unfilled)).unwrap_or_default());
+        }
         self.reseed_fences = None;
     }
 
@@ -234,7 +259,9 @@ impl Inboxes {
             inbox.rows_due = Arc::new(parts.collect());
         }
         self.used.retain(|&writer, _| next.has_site(writer) || next.is_retired(writer));
-        self.by_writer_mut().filter(|(writer, _)| next.is_removed(**writer)).for_each(|(_, inbox)| inbox.close());
+        for (&writer, inbox) in self.by_writer_mut().filter(|(writer, _)| next.is_removed(**writer)) {
+            inbox.close(next.spec().losses().find(|loss| loss.site == writer));
+        }
     }
 
     /// `site` adopts `change`. Its rows cannot have come yet, since no packet is taken ahead of its schema. But a new copy

@@ -118,6 +118,14 @@ impl NewCopies {
             && [layout, layout.unless_named(), LayoutId::PRIVATE].into_iter().any(is_newer)
     }
 
+    /// The same for request ids too, which come with their owner's private rows.
+    pub fn came_after(&self, at: Position, mut fragment: Fragment) -> bool {
+        if fragment.table.layout == LayoutId::REQUESTS {
+            fragment.table.layout = LayoutId::PRIVATE;
+        }
+        self.is_newer_than(at, fragment)
+    }
+
     /// Whether rows of `owner` that have been accepted since may have disagreed with their indexes at `at`.
     pub fn was_torn(&self, at: Position, owner: OwnerId) -> bool {
         self.torn_until.as_ref().and_then(|ticks| ticks.get(&owner)).is_some_and(|&until| at.tick <= until)

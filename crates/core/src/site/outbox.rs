@@ -100,6 +100,11 @@ impl Outbox {
         self.tenures.iter().rfind(|(first, _)| *first <= number).map(|&(_, tenure)| tenure)
     }
 
+    /// Whether a holder's record `number` is another than this site's. A site that has gone back may have made as many records again.
+    pub fn is_forked(&self, number: StreamNumber, tenure: Option<Tenure>) -> bool {
+        number <= self.last && tenure.zip(self.tenure_of(number)).is_some_and(|(theirs, ours)| theirs != ours)
+    }
+
     pub fn has_key(&self) -> bool {
         self.key.is_some()
     }

@@ -15,6 +15,7 @@ use bytes::Buf;
 use minicbor::{Decode, Encode};
 use ring::{digest, hmac};
 use tidemark_base::{Address, Format, Formats, NodeId, SiteId, Warrant, encoding};
+use tidemark_core::Keepsake;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -74,6 +75,14 @@ impl std::error::Error for Retired {}
 #[error("another process has been admitted to the site as this node, and still runs")]
 pub struct Rivalled;
 
+/// A caller has the secret and part of this site's stream, but its site is not known here.
+#[derive(Debug, thiserror::Error)]
+#[error("{UNKNOWN_CALLER}")]
+pub struct Stranger(pub SiteId, pub Keepsake);
+
+const UNKNOWN_CALLER: &str =
+    "it does not name another node of the cluster; a new site gets in once `tidemark apply` has added it";
+
 pub struct Handshake {
     process: u64,
     node: NodeId,
@@ -115,6 +124,9 @@ struct Greeting {
     /// Drawn at each start.
     #[n(9)]
     process: Option<u64>,
+    /// From a dialer, since format 11, if the greeting has room for that.
+    #[n(10)]
+    keepsake: Option<Keepsake>,
 }
 
 impl Greeting {
@@ -189,7 +201,9 @@ impl Handshake {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let Exchange { ours, theirs, greeting, their_newest } = self.exchange_greetings(stream, purpose).await?;
+        let keepsake = self.directory.keepsake_of(peer.site);
+        let Exchange { ours, theirs, greeting, their_newest } =
+            self.exchange_greetings(stream, purpose, keepsake).await?;
         self.check(&greeting)?;
         ensure!(greeting.node == peer, "another node of the cluster listens at its address");
         stream
@@ -224,10 +238,14 @@ impl Handshake {
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let Exchange { ours, theirs, greeting, their_newest } =
-            self.exchange_greetings(stream, Purpose::Messages).await?;
+            self.exchange_greetings(stream, Purpose::Messages, None).await?;
         // A node of a retired site gets our proof, so that it can believe our greeting, then its warrant, and nothing else.
         let is_removed = self.directory.removed_sites().contains(&greeting.node.site);
         if !is_removed {
+            if let Some(keepsake) = greeting.keepsake.filter(|_| self.directory.peer(greeting.node).is_none()) {
+                self.check_proof(stream, &[b"dialer"], &theirs, &ours).await.context(UNKNOWN_CALLER)?;
+                return Err(Stranger(greeting.node.site, keepsake).into());
+            }
             self.check(&greeting)?;
         }
         self.check_proof(stream, &[b"dialer"], &theirs, &ours).await?;
@@ -256,7 +274,12 @@ impl Handshake {
         Ok((greeting, their_newest))
     }
 
-    async fn exchange_greetings<S>(&self, stream: &mut S, purpose: Purpose) -> anyhow::Result<Exchange>
+    async fn exchange_greetings<S>(
+        &self,
+        stream: &mut S,
+        purpose: Purpose,
+        keepsake: Option<Keepsake>,
+    ) -> anyhow::Result<Exchange>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
@@ -272,9 +295,13 @@ impl Handshake {
             site_size: self.site_size,
             address: self.address.clone(),
             process: Some(self.process),
+            keepsake,
         };
         if encoding::encode(&greeting).len() > u8::MAX.into() {
             greeting.address = None;
+        }
+        if encoding::encode(&greeting).len() > u8::MAX.into() {
+            greeting.keepsake = None;
         }
         let body = encoding::encode(&greeting);
         let length = u8::try_from(body.len()).expect("a greeting is short");
@@ -331,9 +358,7 @@ impl Handshake {
     }
 
     fn name_of(&self, peer: NodeId) -> anyhow::Result<String> {
-        let advice =
-            "it does not name another node of the cluster; a new site gets in once `tidemark apply` has added it";
-        Ok(self.directory.peer(peer).context(advice)?.name)
+        Ok(self.directory.peer(peer).context(UNKNOWN_CALLER)?.name)
     }
 
     /// Returns the one of `roles` that it is for.
@@ -412,6 +437,22 @@ mod tests {
         assert!(meet(&miscounting, "A-1", Purpose::Messages).await.unwrap_err().contains("another number of nodes"));
         let invented = Handshake { node: NodeId { site: SiteId(7), member: 0 }, ..node("A-2") };
         assert!(meet(&invented, "A-1", Purpose::Messages).await.unwrap_err().contains("does not name"));
+    }
+
+    #[tokio::test]
+    async fn a_strangers_keepsake_counts_only_with_the_secret() {
+        let keepsake: Keepsake = encoding::decode(&encoding::encode(&(1, 2))).unwrap();
+        let guess = Arc::new(Keyring::new(Default::default(), crate::Secrets::generate().for_node()));
+        for (secrets, counts) in [(node("A-2").secrets, true), (guess, false)] {
+            let dialer = Handshake { node: NodeId { site: SiteId(7), member: 0 }, secrets, ..node("A-2") };
+            dialer.directory.note_keepsake(node("A-1").node.site, keepsake);
+            let (mut near, mut far) = tokio::io::duplex(1024);
+            let dial = async move { dialer.dial(&mut near, node("A-1").node, Purpose::Messages).await };
+            let accept = async move { node("A-1").accept(&mut far, no_rival).await };
+            let (dialed, accepted) = tokio::join!(dial, accept);
+            assert!(dialed.is_err());
+            assert_eq!(accepted.err().unwrap().is::<Stranger>(), counts);
+        }
     }
 
     #[tokio::test]

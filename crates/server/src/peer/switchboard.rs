@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
-use super::handshake::{Call, Handshake, Purpose, Retired, Rivalled};
+use super::handshake::{Call, Handshake, Purpose, Retired, Rivalled, Stranger};
 use super::inquiries::{self, Respondent};
 use super::snapshot::Transfer;
 use super::{Injector, Wire};
@@ -245,7 +245,11 @@ impl Switchboard {
     async fn identify(&self, socket: TcpStream) -> anyhow::Result<Call> {
         prepare(&socket)?;
         let answer = self.handshake.answer(socket, |peer, caller| self.mailbox.is_rival(peer, caller));
-        timeout(ACCEPT_TIMEOUT, answer).await.context("it does not say who it is")?
+        let call = timeout(ACCEPT_TIMEOUT, answer).await.context("it does not say who it is")?;
+        if let Some(&Stranger(site, keepsake)) = call.as_ref().err().and_then(|it| it.downcast_ref()) {
+            self.mailbox.post(Event::Input(Input::StrangerCalled(site, keepsake)));
+        }
+        call
     }
 
     async fn answer(self: &Arc<Self>, Call { peer, purpose, wire }: Call) -> anyhow::Result<()> {

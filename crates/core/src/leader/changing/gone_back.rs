@@ -1,10 +1,10 @@
 //! What a site has lost if it is back on disks from before a change of placement, and takes a later step without the earlier ones.
 //!
-//! It lacks the fills of its new copies, and the fences of its eager ones. No mark need keep a reader from either.
+//! It lacks the fills of its new copies, the fences of its eager ones, and the last updates of former writers. No mark need keep a reader from those.
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Fragment, LayoutId, PlacementSpec, SiteId, Stage, TableId};
+use tidemark_base::{Fragment, LayoutId, Placement, PlacementSpec, SiteId, Stage, TableId};
 use tidemark_wire::change::Step;
 
 use crate::context::Context;
@@ -20,13 +20,15 @@ pub(super) fn has_lost_a_change(own: &Context, step: Step, presumed: &PlacementS
     step.stage == Stage::Settled && step.serial > 0 || was_there && !is_fenced && differs
 }
 
-/// The writers of the copies that are new or eager under `next`.
+/// The writers of the copies that are new or eager under `next`, or have other writers than they had.
 pub(super) fn lost_writers(own: &Context, next: &Context) -> Vec<SiteId> {
     let (placement, mut lost) = (next.placement(), BTreeSet::new());
+    let writers = |placement: &Placement, owner| BTreeSet::from_iter(placement.writers(owner).iter().copied());
     for (layout, owner, held) in placement.holdings(own.site) {
         let fragment = Fragment { table: TableId { layout, serial: 1 }, owner };
         if layout >= LayoutId::PRIVATE && !placement.is_sealed(fragment) {
-            let is_new = own.holding(fragment).is_none();
+            let is_new =
+                own.holding(fragment).is_none() || writers(own.placement(), owner) != writers(placement, owner);
             lost.extend(placement.writers(owner).iter().filter(|it| is_new || !held.marked_writers.contains(it)));
         }
     }

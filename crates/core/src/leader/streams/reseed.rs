@@ -236,7 +236,15 @@ impl Pass {
                 }
             }
             let is_sent = |&(it, _): &(Fragment, u64)| is_held(it) && context.placement().may_write(context.site, it);
+            let is_inherited = |(it, former, _)| {
+                let placement = context.placement();
+                is_sent(&(it, 0)) && !placement.is_sealed(it) && !placement.writers(it.owner).contains(&former)
+            };
             let end = ReseedEnd {
+                former_feeds: self
+                    .roll_call
+                    .is_some()
+                    .then(|| state.feed.ends().filter(|it| is_inherited(it.0)).collect()),
                 deleted: self.roll_call.is_some().then(|| state.frontier.deletions().filter(is_sent).collect()),
                 through: self.followed,
                 stamp: state.outbox.stamp(context, self.followed, None),

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::{Format, Fragment, Moment, SiteId, Tick};
-use tidemark_wire::message::{Body, Progress};
+use tidemark_wire::message::{Body, Keepsake, Progress};
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
 
@@ -106,9 +106,7 @@ impl Sender {
 
     /// Whether `progress` fits this site's stream. If it proves records that the site lacks, the site is in doubt.
     pub fn check_progress(&mut self, holder: SiteId, progress: &Progress, outbox: &Outbox) -> bool {
-        // The site may have made as many records again before it hears from the holder.
-        let is_forked = progress.accepted <= outbox.last
-            && progress.tenure.zip(outbox.tenure_of(progress.accepted)).is_some_and(|(theirs, ours)| theirs != ours);
+        let is_forked = outbox.is_forked(progress.accepted, progress.tenure);
         if progress.confirmed.min(progress.accepted) > outbox.last || is_forked {
             if !outbox.is_made_up(&self.context, holder, progress) {
                 self.note_doubt(holder);
@@ -121,6 +119,16 @@ impl Sender {
             }
         }
         !is_forked && progress.accepted <= outbox.last && progress.confirmed <= progress.accepted
+    }
+
+    /// The same for a site that has no name here. With certificates, it is believed only if it shows this site's stamp.
+    pub fn check_keepsake(&mut self, site: SiteId, keepsake: Keepsake, outbox: &Outbox) {
+        let Keepsake { received, tenure, stamp, .. } = keepsake;
+        let is_stamped = || stamp.is_some() && stamp == outbox.stamp(&self.context, received, tenure);
+        let has_more = received > outbox.last || outbox.is_forked(received, tenure);
+        if has_more && (self.context.notary.is_none() || is_stamped()) {
+            self.note_doubt(site);
+        }
     }
 
     pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
@@ -168,8 +176,9 @@ impl Sender {
         if applied < *since.get_or_insert(next) {
             return Ok(());
         }
-        let file = self.context.later_file().filter(|_| !self.context.placement().has_site(*holder));
-        let holder = file.unwrap_or(&self.context.plan).placement.site_name(*holder);
+        let plans = [Some(&*self.context.plan), self.context.later_file()];
+        let plan = plans.into_iter().flatten().find(|plan| plan.placement.has_site(*holder));
+        let holder = plan.map_or("a site that was added since", |plan| plan.placement.site_name(*holder));
         Err(DiskError::Failed(format!(
             "{holder} has later data from this site than its nodes have; restore their disks. {}",
             advice_on_lost_disks(self.context.name(self.context.site))

@@ -84,6 +84,7 @@ fn a_reseeds_gap_starts_where_reads_were_stopped_and_not_at_a_fence_on_rows_that
         frontier.advance(Tick(100), placement.rank(site));
         frontier.inboxes.get_mut(writer).promises.fences = Arc::new(fences);
         let end = ReseedEnd {
+            former_feeds: None,
             deleted: None,
             stamp: None,
             through: StreamNumber(1),

@@ -96,7 +96,8 @@ pub async fn extract_sites(
         // What a copy has of one member's may have replaced what it lacks of another's.
         let least = last_writes.values().map(|it| it.between.0).min().unwrap_or(Position::MAX);
         last_writes.values_mut().for_each(|it| it.between.0 = least);
-        let choice = inventory.salvage(&lost, &survivors).context(
+        let awaited = &survivors & &fellow_authors(&aim, &sites, &owners);
+        let choice = inventory.salvage(&lost, &awaited).context(
             "the backup cannot be read far enough. If another site is behind with its saving, let it catch up, and run this again",
         )?;
         if !with_request_ids {
@@ -117,6 +118,15 @@ pub async fn extract_sites(
     let (done, outcome) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || done.send(work()));
     outcome.await?
+}
+
+/// The sites that may ever have written the rows of `owners`, or any that the `lost` sites could. No other's backup has those.
+fn fellow_authors(placement: &Placement, lost: &BTreeSet<String>, owners: &[String]) -> BTreeSet<String> {
+    let authors = |owner| placement.authors(owner).iter().map(|&site| placement.site_name(site).to_owned());
+    let is_wanted = |&owner: &OwnerId| {
+        owners.iter().any(|it| it == placement.owner_name(owner)) || authors(owner).any(|it| lost.contains(&it))
+    };
+    placement.owners().filter(is_wanted).flat_map(authors).collect()
 }
 
 fn warn_of_rest(name: &str, (position, saved): (Position, Position), may_close: bool) {
