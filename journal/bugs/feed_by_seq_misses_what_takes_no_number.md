@@ -13,4 +13,7 @@ to the same state. The first must be answered, so the second is.
 Neither would be a fix. Both refuse a consumer that starts from 0 after the ALTER and pages by `seq`, and the manual promises that one its changes, with the added column (C169).
 The one way that refuses nobody is an update in the feed for every row. Then ADD COLUMN would rewrite the table at every owner, and raise every `_version`. So no fix keeps the other promises.
 
+**A change of a later primary key before format 11.** It is stored as a plain update, with no old key, and the upgrade has no position by which to refuse it. Such changes expire an hour after the upgrade.
+[One from just before the key's commit](feed_hides_change_of_key_before_its_commit.md) has been fixed.
+
 **Test.** `tests/defects/core/feed_by_seq_misses_what_takes_no_number.py`, which is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** From format 11 on, a delete keeps the later key as its spelling, after the serial of the key's index, so that it is never read as another key's. [A row id stands for one key](version_repeats_under_later_primary_key.md), so a change of key is a delete and an insert. Adding or dropping the key ends the cursors. A delete from before the key, or an update from before its index was built, gets `55T04`.
 
-**Left.** A reader from 0 or a `seq` is shown an update that changed the key, if it came between the end of the validation and the commit of the key, or before format 11. Nothing stored marks those. That is part of [the known issue of `seq`](feed_by_seq_misses_what_takes_no_number.md).
+**Left.** A reader from 0 or a `seq` is shown an update that changed the key, if it came before format 11. Nothing stored marks those. [One from just before the key](feed_hides_change_of_key_before_its_commit.md) was fixed later. That is part of [the known issue of `seq`](feed_by_seq_misses_what_takes_no_number.md).
 
 **Cost.** Each write to such a table reads its row once more, and a delete is longer by its key. Consumers of such tables start again at the upgrade.
 

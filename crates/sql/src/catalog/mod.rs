@@ -129,7 +129,7 @@ impl<'run> Catalog<'run> {
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {
         let Some(row) = self.read_row(key(TABLE, name))? else { return Ok(None) };
-        let table = decode(&row.value)?.into_table(row.position == Position::MAX)?;
+        let table = decode(&row.value)?.into_table(row.position)?;
         self.decoded_bytes += 2 * row.value.len() + size_of_val(&table.columns[..]);
         Ok(Some(table))
     }
@@ -203,7 +203,7 @@ impl<'run> Catalog<'run> {
 
     /// Every table, by name. This reads a range, so no plan may depend on it.
     pub fn tables(&mut self) -> Result<Vec<Arc<Table>>> {
-        scan(TABLE, self.access)?.iter().map(|value| Ok(decode(value)?.into_table(false)?)).collect()
+        scan_rows(TABLE, self.access)?.iter().map(|row| Ok(decode(&row.value)?.into_table(row.position)?)).collect()
     }
 
     /// Every function. No plan may depend on this either.
@@ -371,14 +371,15 @@ impl<'run> Catalog<'run> {
 }
 
 impl Entry {
-    fn into_table(self, is_uncommitted: bool) -> Checked<Arc<Table>> {
+    fn into_table(self, written_at: Position) -> Checked<Arc<Table>> {
         let Self::Table { table, absent: encoded } = self else { return Err(unreadable()) };
         let (mut reader, mut absent) = (row::Reader::new(&encoded), Vec::new());
         while absent.len() < table.columns.len() && !reader.is_empty() {
             absent.push(reader.read()?);
         }
-        let older_columns = if is_uncommitted { table.older_columns } else { table.columns.len() };
-        Ok(Arc::new(Table { absent, older_columns, ..*table }))
+        let older_columns = if written_at == Position::MAX { table.older_columns } else { table.columns.len() };
+        let key_added_at = table.key_added_at.map(|it| it.min(written_at));
+        Ok(Arc::new(Table { absent, older_columns, key_added_at, ..*table }))
     }
 }
 
@@ -411,14 +412,18 @@ pub fn describe_entry(rest: &[u8]) -> String {
 
 /// The entries of one kind, by name.
 pub fn scan(kind: u8, access: &mut dyn Access) -> Result<Vec<Bytes>, Stop> {
+    Ok(scan_rows(kind, access)?.into_iter().map(|row| row.value).collect())
+}
+
+fn scan_rows(kind: u8, access: &mut dyn Access) -> Result<Vec<Row>, Stop> {
     const PAGE: usize = 256;
     let mut span = Span::prefix(&Fragment::SCHEMA.key(&[kind]));
-    let mut values = Vec::new();
+    let mut rows = Vec::new();
     loop {
         let page = access.scan(&span, Direction::Forward, PAGE)?;
-        values.extend(page.rows.iter().map(|(_, row)| row.value.clone()));
+        rows.extend(page.rows.iter().map(|(_, row)| row.clone()));
         if !page.advance(&mut span, Direction::Forward) {
-            return Ok(values);
+            return Ok(rows);
         }
     }
 }

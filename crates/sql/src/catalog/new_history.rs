@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Placement, TableId, encoding};
+use tidemark_base::{Fragment, Placement, Position, TableId, encoding};
 
 use super::{Entry, FORMER_NAME, SEQUENCE, Sequence, TABLE, decode, key, unreadable};
 use crate::error::Checked;
@@ -27,7 +27,7 @@ pub fn begin_new_history(
         let Entry::Table { mut table, absent } = decode(value)? else { return Err(unreadable()) };
         table.version_base += VERSION_STEP * u64::from(generation) + age;
         (table.made_by, table.follows_other_feed, table.earlier_floors) = (Some(seed), true, None);
-        table.history_start = None;
+        (table.history_start, table.key_added_at) = (None, None);
         // The feeds lack the restored rows, so they must not pass for whole with a consumer that starts from nothing.
         table.feed_bases = placement.owners().map(|owner| (owner, 1)).collect();
         table.foreign_keys.iter_mut().for_each(|key| key.is_valid &= !may_lack_parents);
@@ -54,6 +54,6 @@ pub fn table_ids(catalog: &BTreeMap<Bytes, Bytes>) -> Checked<BTreeMap<String, T
     let tables = Fragment::SCHEMA.key(&[TABLE]);
     let entries = catalog.iter().filter(|(key, _)| key.starts_with(&tables));
     entries
-        .map(|(_, value)| decode(value)?.into_table(false).map(|it| (super::written_name(&it.name), it.id)))
+        .map(|(_, value)| decode(value)?.into_table(Position::MIN).map(|it| (super::written_name(&it.name), it.id)))
         .collect()
 }

@@ -105,6 +105,10 @@ pub struct Table {
     /// The serial that was taken when it was last renamed into another table's place, if it had a `history_start`.
     #[n(36)]
     pub took_place_at: Option<u32>,
+    /// Where its last `ADD PRIMARY KEY` committed, from format 11 on. That statement cannot know this, and stores the greatest
+    /// position, which is read as that of the entry.
+    #[n(37)]
+    pub key_added_at: Option<tidemark_base::Position>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -222,6 +226,7 @@ impl Table {
             made_by: None,
             history_start: None,
             took_place_at: None,
+            key_added_at: None,
             follows_other_feed: false,
         }
     }

@@ -281,7 +281,9 @@ fn add_primary_key(
     let first_new = table.columns.len();
     unique::add(&mut table, &index, first_new, statement, catalog)?;
     catalog.end_feed_cursors(&mut table)?;
-    Ok(catalog.put_table(Table { key_name, ..table })?)
+    let key_added_at =
+        (catalog.access.format() >= tidemark_base::Format::ELEVEN).then_some(tidemark_base::Position::MAX);
+    Ok(catalog.put_table(Table { key_name, key_added_at, ..table })?)
 }
 
 fn drop_constraint(mut table: Table, name: &str, statement: &mut Statement, catalog: &mut Catalog) -> Result {

@@ -201,6 +201,9 @@ impl<'run> Machine<'run> {
     /// Until then an update could change what is now the key, and keep its row id.
     fn precedes_later_key(&mut self, table: &Table, change: &Change) -> Result<bool> {
         let Some(index) = table.later_key(|| self.access.format()) else { return Ok(false) };
+        if table.key_added_at.is_some_and(|it| change.position <= it) {
+            return Ok(true);
+        }
         let built = self.access.get(&index.progress_key(Fragment::of(&change.key).owner))?;
         Ok(built.is_some_and(|built| change.position <= built.position))
     }
