@@ -239,6 +239,22 @@ pub struct Progress {
     /// All that the writer committed up to this tick is committed in the holder's log. It is told from format 11 on.
     #[n(10)]
     pub stored_through: Option<Tick>,
+    /// From format 11, if the holder has lost rows that the stream will not bring again, and wants a reseed from the start.
+    #[n(14)]
+    pub has_lost_rows: Option<bool>,
+}
+
+/// How much of a site's stream a caller has. It is shown to a node that may not know the caller, and so takes no ping from it.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Keepsake {
+    #[n(0)]
+    pub stream_id: StreamId,
+    #[n(1)]
+    pub received: StreamNumber,
+    #[n(2)]
+    pub tenure: Option<Tenure>,
+    #[n(3)]
+    pub stamp: Option<Stamp>,
 }
 
 /// One try at a request, as the log and the leader know it.

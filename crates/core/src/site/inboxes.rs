@@ -1,12 +1,13 @@
 //! A site's inboxes, by writer. Only those that something has come to take any room, because every log entry's view
 //! copies them all, and a site hears from its partners alone however many sites there are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    EarlierTenures, Format, Fragment, Lane, LastUpdates, Moment, Placement, Position, SiteId, Stage, StreamEnd, adapter,
+    EarlierTenures, Format, Fragment, Lane, LastUpdates, LayoutId, Moment, OwnerId, PartSet, Placement, Position,
+    SiteId, Stage, StreamEnd, adapter,
 };
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
@@ -53,7 +54,7 @@ pub(crate) struct Inbox {
     /// The newest version that any reseed has brought.
     #[cbor(n(8), default)]
     pub(super) newest_reseeded: Position,
-    /// Whether the writer has been removed while it had prepared rows here, or before its stream brought the rows of a change.
+    /// Whether the writer has been removed while it had prepared rows here, or before it brought the rows of a change, or lost ones.
     #[cbor(n(9), default)]
     lacks_prepared: bool,
     /// This site's part of the rows of the writer's changes of the schema that it has adopted, until the stream brings them.
@@ -83,6 +84,9 @@ pub(crate) struct Inbox {
     pub(super) inheritance: Option<Inheritance>,
     #[cbor(n(25), with = "adapter", default)]
     pub(super) ledger: Arc<Ledger>,
+    /// Until a reseed from the start has ended.
+    #[n(29)]
+    pub(super) lost_rows: Option<Box<LostRows>>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,
@@ -94,6 +98,17 @@ pub(crate) struct Inheritance {
     /// Whether the stream has caught up with the fill. Until then the copy may have part of a transaction.
     #[n(0)]
     pub is_clean: bool,
+}
+
+/// The site has gone back to disks from before a change of placement, and lacks rows that the stream will not bring again.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(super) struct LostRows {
+    /// The copies of which it has nothing at all.
+    #[n(0)]
+    pub unfilled: BTreeSet<(LayoutId, OwnerId)>,
+    /// The same, once the writer has been removed. No reseed will come then, and the retirement says what may be read.
+    #[n(1)]
+    pub at_removal: Option<PartSet>,
 }
 
 static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
@@ -109,6 +124,11 @@ impl Inbox {
             }
             (self.received, self.tenure, self.stamp) = (through, tenure, stamp);
         }
+    }
+
+    /// Whether the copies lack rows at every position, whatever the marks and fences say.
+    pub fn has_lost_rows(&self) -> bool {
+        self.lost_rows.as_ref().is_some_and(|it| it.at_removal.is_none())
     }
 
     /// Whether the writer's update at `position` has come, as far as its stream shows.
@@ -139,6 +159,17 @@ impl Inbox {
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
             return StreamEnd::NOTHING;
         }
+        // Its place in the stream says nothing of what it has.
+        if let Some(lost) = &self.lost_rows {
+            let (last_updates, has_settled) = (LastUpdates(Some([Position::MIN; 2])), self.has_settled);
+            return StreamEnd {
+                is_clean: false,
+                unfilled: lost.at_removal,
+                last_updates,
+                has_settled,
+                ..StreamEnd::NOTHING
+            };
+        }
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
         let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
         let tenure = self.tenure.map(|tenure| tenure.0);
@@ -153,6 +184,7 @@ impl Inbox {
             record_of_dropped,
             has_settled,
             last_updates: LastUpdates((format >= Format::ELEVEN).then_some(self.last_update)),
+            unfilled: None,
         }
     }
 
@@ -170,18 +202,21 @@ impl Inbox {
     }
 
     /// The writer has been removed. Nothing more will come, so its promises hold up no read. The gaps in its rows remain.
-    fn close(&mut self) {
+    fn close(&mut self, loss: Option<&tidemark_base::Loss>) {
         #[cfg(debug_assertions)]
         if crate::Mistake::KeepLostFences.is_planted() {
             return;
         }
         self.lacks_prepared |= std::mem::take(&mut self.promises).prepared.is_some();
+        if let Some(LostRows { unfilled, at_removal }) = self.lost_rows.as_deref_mut() {
+            at_removal.get_or_insert_with(|| loss.map(|loss| PartSet::of(loss, unfilled)).unwrap_or_default());
+        }
         self.reseed_fences = None;
     }
 
     /// If `at` is in a gap that a reseed left, the last position before the gap.
     pub fn exact_before(&self, at: Position) -> Option<Position> {
-        if at < self.floor {
+        if at < self.floor || self.has_lost_rows() {
             return Some(Position::MIN);
         }
         self.gap.filter(|&(from, to)| from < at && at < to).map(|(from, _)| from)
@@ -224,7 +259,9 @@ impl Inboxes {
             inbox.rows_due = Arc::new(parts.collect());
         }
         self.used.retain(|&writer, _| next.has_site(writer) || next.is_retired(writer));
-        self.by_writer_mut().filter(|(writer, _)| next.is_removed(**writer)).for_each(|(_, inbox)| inbox.close());
+        for (&writer, inbox) in self.by_writer_mut().filter(|(writer, _)| next.is_removed(**writer)) {
+            inbox.close(next.spec().losses().find(|loss| loss.site == writer));
+        }
     }
 
     /// `site` adopts `change`. Its rows cannot have come yet, since no packet is taken ahead of its schema. But a new copy
