@@ -12,4 +12,5 @@ Class: loss
 
 **Cost:** none.
 
-**Test:** none shows it. It needs a holder that gets a settled writer's records and does not settle, which only the simulator stages, and that runs no `backup`. Its `dropped_copies.rs` tests the number itself.
+**Test:** `a_backup_ranks_a_dropped_copy_below_one_with_later_rows_though_its_stream_got_further`, in the simulator's `dropped_copies.rs`, asks both holders as `backup` does.
+Only the simulator stages a holder that gets a settled writer's records and does not settle. A unit test in `backup/copies.rs` shows that the higher rank is read.

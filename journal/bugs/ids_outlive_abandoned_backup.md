@@ -14,6 +14,6 @@ Until then a repeat gets `55T02`, and after the acceptance `55T07`.
 **Cost:** those ids are sent twice. An id names layouts and not rows, so one rejected row, or a load by hand, leaves in doubt every request that wrote rows without a copy.
 `rejected_row_keeps_ids_from_heir.py` and `backups_ids_come_only_with_its_rows.py` expected the first answer there. They now expect `55T07`, also for the rejected row's own request, which used to be confirmed.
 
-**Left:** by reading, an id without a provenance is confirmed as before. That is one from before format 11, or one that has come from a backup once already.
+**Later:** [ids without a provenance](old_id_is_confirmed_without_its_rows.md).
 
 **Test:** `ids_outlive_abandoned_backup.py`.

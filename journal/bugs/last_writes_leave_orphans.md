@@ -8,10 +8,6 @@ Class: wrong
 
 **Cause:** each was checked without the other, and the mending tried no foreign key.
 
-**Fix:** the mending looks for the parent of each row of a continued copy that has been written since the gathering. Nothing is accepted while one has none.
-
-**Cost:** a lookup for each such row and key.
-
-**Left:** by reading, a key is not tried if its parents may be in a copy that the heir has yet to get. Nor is a row that is as it was gathered, although its parent may have been lost with an older copy.
+**Fix:** nothing is accepted while a row has no parent. The mending tried only rows that were written since the gathering, and [a wider search](retire_opens_orphans.md) has replaced that.
 
 **Test:** `last_writes_leave_orphans.py`.

@@ -30,7 +30,7 @@ stalled before a handover began, a row that was deleted in between can come back
 
 - A fork. The backup has one of the two histories, and nothing says which.
 - A dropped copy to which the port had stopped sending. Its end is known as a record's number, and the backup has only positions. Replaying everything could undo deletions that the backup lacks.
-- A group that has lost two writers, [and then a holder](third_loss_keeps_out_groups_saved_writes.md) during the gathering.
+- A group that has lost two writers, [and then a holder](third_loss_keeps_out_groups_saved_writes.md) after its gathering was undone.
 
 If the first run had no `--backup`, whole copies are open already. [Rows of over 32 MiB](wide_last_write_stops_retire.md) and [deletions within a gap](pruned_backup_drops_last_deletions.md) came later.
 

@@ -10,10 +10,10 @@ Class: loss
 
 **Fix:** the lineage remembers each gathering until the acceptance: its sites, and which copies could be continued. `retire` loads one gathering after another, the latest first, whether or not its
 sites are named. Each has its own extraction and progress file. Simply adding B's tables to C's would have loaded them twice in the usual case, where the operator is looking at loaded rows, and have brought back
-those that an administrator had deleted. If C was B's heir, a table comes from B's backup only if C's has none of B's rows in it.
+those that an administrator had deleted.
 
 **Cost:** an optional field in the lineage, which only format 11 has.
 
-**Left:** before format 11 there are no cuts, so the first port's rows are accepted as they are. If a lost heir had loaded only part of a table, the rest is left out, and by URL the requests stay in doubt.
+**Later:** [format 10](second_loss_in_format_10_skips_backup.md), and [an heir that had loaded part of a table](lost_heir_keeps_out_rest_of_table.md).
 
 **Test:** `second_loss_drops_first_ports_backup.py`, and `second_loss_loads_each_backup_once.py`, with last writes, a lost heir and rows that were loaded already.

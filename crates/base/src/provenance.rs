@@ -8,6 +8,8 @@ use crate::{LayoutId, OwnerId, Position, SiteId, encoding};
 
 /// The index of the provenance in the header with which the executor begins a record.
 const FIELD: u64 = 14;
+/// From this index on, the fields of that header may be null.
+const FIRST_OPTIONAL_FIELD: u64 = 9;
 
 /// Where a transaction ran, and the layouts and owners that it wrote.
 #[derive(Encode, Decode)]
@@ -56,6 +58,29 @@ impl Provenance {
 
     pub fn of(record: &[u8]) -> Option<Self> {
         at_field(record)?.decode().ok()
+    }
+
+    /// The record with this provenance, also if its header ends before that field.
+    pub fn set(record: &[u8], provenance: Option<Self>) -> Vec<u8> {
+        let with_it = || {
+            let mut decoder = minicbor::Decoder::new(record);
+            let count = decoder.array().ok()?.filter(|&count| count >= FIRST_OPTIONAL_FIELD)?;
+            let mut encoder = minicbor::Encoder::new(Vec::new());
+            encoder.array(count.max(FIELD + 1)).ok()?;
+            for field in 0..=FIELD {
+                let start = decoder.position();
+                if field < count {
+                    decoder.skip().ok()?;
+                }
+                match field {
+                    FIELD => _ = encoder.encode(&provenance).ok()?,
+                    _ if field < count => encoder.writer_mut().extend(&record[start..decoder.position()]),
+                    _ => _ = encoder.null().ok()?,
+                }
+            }
+            Some([encoder.writer(), &record[decoder.position()..]].concat())
+        };
+        with_it().unwrap_or_else(|| record.to_vec())
     }
 
     /// The record with another provenance, if it has one.

@@ -68,7 +68,7 @@ pub use divergence::RowChange;
 pub use fault::{Fault, Return};
 pub use history::Read;
 pub use mix::Mix;
-pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, transcript_of};
+pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, noted_remains, transcript_of};
 pub use rot::Harm;
 pub use runner::{
     Failure, Summary, run_carrying_seed, run_cursor_seed, run_even_seed, run_mixed_loss_seed, run_mixed_seed,

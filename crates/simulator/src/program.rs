@@ -169,6 +169,9 @@ pub enum Op {
     CreateOrDropRole(#[n(0)] u8),
     #[n(31)]
     ListRoles,
+    /// Asks how far the copy here has got, as a backup does. [`noted_remains`] has the answer, since no serial order explains it.
+    #[n(40)]
+    NoteRemains(#[n(0)] Place),
 }
 
 /// One call on [`Access`], with its result.
@@ -442,6 +445,15 @@ pub fn transcript_of(finished: &tidemark_core::Finished) -> Transcript {
     decode(&finished.answer)
 }
 
+thread_local! {
+    static REMAINS: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// Takes what the last [`Op::NoteRemains`] has found.
+pub fn noted_remains() -> Option<u64> {
+    REMAINS.take()
+}
+
 pub fn receipt_key(owner: OwnerId, id: u64) -> Bytes {
     Fragment { table: RECEIPTS, owner }.key(&id.to_be_bytes())
 }
@@ -518,6 +530,11 @@ impl Run<'_> {
                 })
             }
             Op::Fail => Ok(()),
+            Op::NoteRemains(place) => self.at(place, |run, fragment| {
+                run.access.use_unaccepted_rows(true);
+                REMAINS.set(run.access.remains_of(fragment));
+                Ok(())
+            }),
             Op::FollowOlderSchemas { all_sites } => {
                 let barrier = if all_sites { SchemaBarrier::AllSites } else { SchemaBarrier::ThisSite };
                 self.access.follow_older_schemas(barrier);

@@ -314,7 +314,7 @@ impl Simulation {
         if step == RetirementStep::Gather && self.mix.has_sql {
             let survivors =
                 leaders.iter().map(|(it, status)| (it.site, status.placement.survivor(&in_force.placement)));
-            let remains = tidemark_base::Remains { survivors: survivors.collect(), gathering: None };
+            let remains = tidemark_base::Remains { survivors: survivors.collect(), ..Default::default() };
             let plan = retirement.plan_after(step, &in_force, &remains, 0);
             self.note_gathering(&plan, &Vec::from_iter(leaders.iter().map(|(leader, _)| *leader)));
         }

@@ -47,7 +47,7 @@ mod system;
 mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
-pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced};
+pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced, written_name};
 pub use cleanup::{awaiting_cleanup, clean_up, garbage};
 pub use command::{
     Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,

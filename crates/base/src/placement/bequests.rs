@@ -39,8 +39,10 @@ impl PlacementSpec {
 
     /// Every node works an acceptance out again to check it, and one that knows no later format than 10 passes no wards on.
     pub fn in_format(&self, format: Format) -> Self {
-        let known =
-            |loss: &Loss| Loss { wards: loss.wards.clone().filter(|_| format >= Format::ELEVEN), ..loss.clone() };
+        let known = |loss: &Loss| match format >= Format::ELEVEN {
+            true => loss.clone(),
+            false => Loss { wards: None, spread_through: None, ..loss.clone() },
+        };
         self.with_losses(self.losses().map(known))
     }
 

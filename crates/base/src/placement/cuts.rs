@@ -81,11 +81,13 @@ impl Placement {
         let earlier = || self.earlier_gatherings().filter(|_| was_closed);
         let could_be = earlier().any(|it| it.continuable.contains(&key))
             && earlier().all(|it| !it.others.contains(&key) && !it.others.contains(&part));
-        // An earlier gathering keeps all that living writers have sent. But of two lost ones', it may have taken a copy back in one.
-        let may_be_behind = losses.iter().filter(|loss| loss.spread.contains_key(&key)).count() > 1;
-        (could_be || losses.first().is_some_and(|loss| !loss.is_whole(key)))
-            && losses.iter().all(has_cut)
-            && !may_be_behind
+        let has_floors = !self.may_have_gone_back(key) || losses.iter().all(|loss| loss.floor(key).is_some());
+        (could_be || losses.first().is_some_and(|loss| !loss.is_whole(key))) && losses.iter().all(has_cut) && has_floors
+    }
+
+    /// An earlier gathering keeps all that living writers have sent. But of two lost ones', it may have taken a copy back in one.
+    pub(super) fn may_have_gone_back(&self, key: (LayoutId, OwnerId)) -> bool {
+        self.spec.losses().filter(|loss| loss.spread.contains_key(&key)).count() > 1
     }
 
     /// Those whose rows were still unaccepted when a further site was lost, the latest first.
@@ -109,6 +111,15 @@ impl Placement {
 }
 
 impl Loss {
+    fn floor(&self, key: (LayoutId, OwnerId)) -> Option<[Position; 2]> {
+        self.spread_through.as_ref()?.get(&key).copied()
+    }
+
+    /// Where the kept copy ends, if it has just what the stream had brought by then.
+    pub(super) fn clean_cut(&self, key: (LayoutId, OwnerId)) -> Option<[Position; 2]> {
+        self.cuts()?.get(&key).filter(|cut| !cut.is_torn && self.follows_stream(key)).map(|cut| cut.through)
+    }
+
     fn follows_stream(&self, key: (LayoutId, OwnerId)) -> bool {
         let end = self.source(key).and_then(|source| self.ends.as_ref()?.get(&source));
         let has_every_record =
@@ -127,6 +138,12 @@ impl Loss {
                 // The rows of a change of the schema may have come without the stream before them.
                 Some(last) => last.map(|it| if is_torn && it.is_prepared() { Position::MIN } else { it }),
                 None => [Position::MIN; 2],
+            };
+            // The holder's own copy has been replaced by the one that was being spread, or may have been.
+            let through = match self.floor(key) {
+                Some(floor) if self.spread.get(&key).is_some_and(|sites| !sites.is_empty()) => floor,
+                Some(floor) => [0, 1].map(|lane| through[lane].min(floor[lane])),
+                None => through,
             };
             Cut { through, is_torn, has_copy: end.is_some() }
         };

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 
 use super::{Copies, Loss, Mode, Placement, PlacementSpec, StreamEnd};
-use crate::{LayoutId, OwnerId, SiteId};
+use crate::{LayoutId, OwnerId, Position, SiteId};
 
 /// The heir of each site that is retired.
 pub type Heirs = BTreeMap<String, String>;
@@ -37,6 +37,8 @@ pub struct Remains {
     pub survivors: BTreeMap<SiteId, Survivor>,
     /// What a gathering that is under way was to lead to. It may have replaced some of the copies that were behind.
     pub gathering: Option<PlacementSpec>,
+    /// Whether the last change is known not to have undone another, which may have been a gathering.
+    pub has_undone_nothing: bool,
 }
 
 impl Remains {
@@ -64,7 +66,26 @@ impl Remains {
             } else if holders.iter().chain(loss.leftovers.get(&key).into_iter().flatten()).any(|it| lost.contains(it)) {
                 // A gathering may have been begun and undone.
                 loss.spread.entry(key).or_default();
+            } else {
+                continue;
             }
+            let mut known = loss.spread_through.take().unwrap_or_default();
+            let earlier = known.remove(&key).or((!sealed.may_have_gone_back(key)).then_some([Position::MAX; 2]));
+            let is_shared = sealed.spec.losses().filter(|it| it.holders.contains_key(&key)).count() > 1;
+            if let Some((earlier, now)) =
+                earlier.filter(|_| is_shared).and_then(|it| Some((it, self.spread_through(loss.site, key)?)))
+            {
+                known.insert(key, [0, 1].map(|lane| earlier[lane].min(now[lane])));
+            }
+            loss.spread_through = Some(known).filter(|it| !it.is_empty());
+        }
+    }
+
+    /// How far the stream of `lost` got in the copy of `key` that has been spread since the last removal, if that is known.
+    fn spread_through(&self, lost: SiteId, key: (LayoutId, OwnerId)) -> Option<[Position; 2]> {
+        match self.gathering.iter().flat_map(PlacementSpec::losses).find(|it| it.site == lost && it.ends.is_some()) {
+            Some(gathered) => gathered.clean_cut(key),
+            None => self.has_undone_nothing.then_some([Position::MAX; 2]),
         }
     }
 
@@ -153,6 +174,7 @@ impl Placement {
             doubted,
             outrun,
             spread,
+            spread_through: None,
             bequests: self.spec.bequests_of(self.site_name(lost)),
             wards: Some(self.spec.wards_of(self.site_name(lost))).filter(|wards| !wards.is_empty()),
         }

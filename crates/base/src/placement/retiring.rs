@@ -27,7 +27,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Bequest, Heirs, Holding, LastUpdates, Mode, Placement, PlacementSpec, Remains};
-use crate::{Fragment, LayoutId, OwnerId, SiteId, TableId};
+use crate::{Fragment, LayoutId, OwnerId, Position, SiteId, TableId};
 
 /// What is unsettled about a site that has been lost.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -68,6 +68,10 @@ pub struct Loss {
     /// The owners whose standby it was, or an earlier lost site whose rows were still unaccepted, each with that site. Since format 11.
     #[n(10)]
     pub wards: Option<BTreeMap<String, String>>,
+    /// For those of the `spread` rows that had several lost writers, if it is known: by lane, how far this one's stream had got at
+    /// least in any copy that was being spread. Since format 11.
+    #[n(11)]
+    pub spread_through: Option<BTreeMap<(LayoutId, OwnerId), [Position; 2]>>,
 }
 
 /// By layout and owner: the sites that have a copy.

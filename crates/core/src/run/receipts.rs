@@ -70,13 +70,15 @@ impl Run<'_> {
             return Err(Stop::Withheld(Fragment::private(home)));
         }
         let id_key = Fragment::requests(home).key(&id_key[Fragment::BYTES..]);
+        // The rows may have outlived their writer, and have been lost with its heir.
+        let cuts_of = |part| placement.owners().filter_map(move |it| placement.cut(SiteId(it.0), part));
+        // There are none before the gathering, or before format 11.
+        let has_cuts = parts.iter().any(|&part| cuts_of(part).next().is_some());
         for &part in parts {
             let rows = Fragment::any_of(part);
             let may_yet_come = provenance.is_unsettled() && placement.withheld(rows).is_some();
             let doubt = || if may_yet_come { Err(Stop::Withheld(rows)) } else { Ok(Fate::InDoubt) };
-            // The rows may have outlived their writer, and have been lost with its heir.
-            let mut cuts = placement.owners().filter_map(|it| placement.cut(SiteId(it.0), part));
-            if provenance.doubt == Some(Doubt::UntilLoaded) && cuts.any(|it| !it.has_copy) {
+            if provenance.doubt == Some(Doubt::UntilLoaded) && (!has_cuts || cuts_of(part).any(|it| !it.has_copy)) {
                 return doubt();
             }
             let may_lack = |cut: &Cut| !position.is_some_and(|it| cut.covers(it));

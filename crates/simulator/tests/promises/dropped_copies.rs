@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use tidemark_base::RetirementStep;
 use tidemark_base::{Loss, Placement, PlacementSpec, Plan, Remains, SiteId, Stage};
 use tidemark_core::{Freshness, Outcome, hold_back_steps};
-use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation, noted_remains};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 use crate::lost_changes::has_change;
@@ -84,6 +84,35 @@ fn a_dropped_copy_that_a_lost_site_had_stopped_sending_to_is_not_kept_though_its
         end_staging(&mut cluster);
         assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
     }
+    Ok(())
+}
+
+/// `tidemark backup` reads sealed rows at the site that has had the most of them.
+#[test]
+fn a_backup_ranks_a_dropped_copy_below_one_with_later_rows_though_its_stream_got_further() -> Script {
+    let (mut cluster, new) = switch_moving_copy()?;
+    let berths = cluster.place("berths", "TOP");
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)))?);
+    cluster.commit(members(TOP)[0], berths, 3)?;
+    cluster.run_for(millis(200))?;
+    cluster.separate(members(TOP), members(LOW))?;
+    cluster.commit(members(TOP)[0], cluster.place("notes", "TOP"), 1)?;
+    cluster.run_for(millis(200))?;
+    lose(&mut cluster, TOP)?;
+    end_staging(&mut cluster);
+    let remains = remains(&cluster, &new);
+    let [at_old, at_new] = [MIDDLE, LOW].map(|site| remains.survivors[&site].ends[&TOP].record);
+    assert!(at_old > at_new);
+
+    let removal = retirement_from(&new, "TOP", "LOW").plan_after(RetirementStep::Seal, &new, &remains, 0);
+    let removed = Some((cluster.change_plan(LOW, &removal), Stage::Settled));
+    assert!(cluster.run_until(millis(5000), |it| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [removed; 2])?);
+    let [dropped, kept] = [MIDDLE, LOW].map(|site| {
+        let leader = cluster.leader(site).unwrap();
+        cluster.read(leader, vec![Op::NoteRemains(berths)], Freshness::default()).expect("reads go on");
+        noted_remains().expect("both sites offer their copies")
+    });
+    assert!(dropped < kept, "the copy without row 3 has the rank {dropped}, and the other {kept}");
     Ok(())
 }
 
@@ -382,7 +411,7 @@ fn remains(cluster: &Simulation, in_force: &Plan) -> Remains {
     let status = |site| cluster.status(cluster.leader(site).unwrap()).unwrap().placement;
     Remains {
         survivors: [MIDDLE, LOW].map(|site| (site, status(site).survivor(&in_force.placement))).into(),
-        gathering: None,
+        ..Remains::default()
     }
 }
 

@@ -103,7 +103,7 @@ impl ByHand for Retirement {
         let lost = || self.heirs.keys().filter_map(|site| in_force.placement.site_ever_named(site));
         let survivor = |end| Survivor { ends: lost().map(|site| (site, end)).collect(), ..Survivor::default() };
         let survivors = ends.into_iter().map(|(site, end)| (site, survivor(end))).collect();
-        self.plan_after(step, in_force, &Remains { survivors, gathering: None }, number)
+        self.plan_after(step, in_force, &Remains { survivors, ..Remains::default() }, number)
     }
 }
 

@@ -4,7 +4,7 @@
 //! [mended](crate::mending) afterwards, and their constraints tried against what an administrator has written meanwhile.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Format, Fragment, Position, Span, encoding};
+use tidemark_base::{Access, Direction, Format, Fragment, Placement, Position, SiteId, Span, encoding};
 use tidemark_value::{SqlError, Value};
 
 use super::require_administrator;
@@ -48,7 +48,7 @@ pub fn restore(
         let (written, placement) = (access.last_written(&key)?, access.placement());
         // The lost site's clock may have been ahead, so a mend need not be after its write.
         let is_mend = |it: Position| {
-            placement.sites().any(|site| placement.is_committer(site, it))
+            outliving(placement, position).any(|site| placement.is_committer(site, it))
                 && (it > position || access.follows_gathering(Fragment::of(&key).owner, it))
         };
         if written.is_some_and(is_mend) {
@@ -92,6 +92,12 @@ pub fn keys_after(after: &Value, access: &mut dyn Access) -> Result<Value> {
         }
     }
     Ok(Value::Bytea(encoding::encode(&keys)[..].into()))
+}
+
+/// The sites that were still there when the writer of `position` had been lost.
+fn outliving(placement: &Placement, position: Position) -> impl Iterator<Item = SiteId> {
+    let later = placement.gatherings().position(|it| it.sites.iter().any(|&it| placement.is_committer(it, position)));
+    placement.sites().chain(placement.gatherings().take(later.unwrap_or(0)).flat_map(|it| it.sites.iter().copied()))
 }
 
 fn bytes_of(value: &Value) -> Option<&[u8]> {

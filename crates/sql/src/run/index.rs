@@ -127,7 +127,7 @@ impl<'run> Machine<'run> {
             );
         }
         let Some(step) = mending::step(from, self.access)? else { return Ok(()) };
-        let breaches = [self.breaches(&step.table, &step.rows)?, self.orphans(&step.table, &step.rows)?].concat();
+        let breaches = self.breaches(&step.table, &step.rows)?;
         for breach in [Value::Null].into_iter().chain(step.duplicates.iter().chain(&breaches).map(Value::text)) {
             if !offer(self, &mut [Value::Bytea(step.next[..].into()), breach])? {
                 break;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Fragment, Mode, OwnerId, Row, TableId, encoding};
+use tidemark_base::{Access, Format, Fragment, OwnerId, TableId, encoding};
 use tidemark_value::Value;
 
 use super::{Held, Machine};
@@ -179,6 +179,9 @@ impl<'run> Machine<'run> {
 
     pub fn add_key_changes(&mut self, changes: Vec<KeyChange>) -> Result {
         for change in changes {
+            if self.is_restoring_rows() && self.is_left_to_acceptance(&change) {
+                continue;
+            }
             self.key_changes.has_written_parent |= matches!(change.kind, Kind::ParentDeleted | Kind::ParentUpdated(_));
             let is_early = self.key_changes.notes.len() >= NOTES_MAX && !self.key_changes.has_written_parent;
             if is_early && matches!(change.kind, Kind::ChildWritten) {
@@ -338,37 +341,15 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    /// In words, those of one owner's `rows` that have been written since they were gathered, and have no parent. A lost site's
-    /// [last writes](crate::dump::last_writes) and an administrator's mends were each checked without the other.
-    pub(super) fn orphans(&mut self, table: &Table, rows: &[(Bytes, Row)]) -> Result<Vec<String>> {
-        let (mut orphans, mut row) = (Vec::new(), vec![Value::Null; table.columns.len()]);
-        let part = rows.first().map(|(key, _)| Fragment::of(key).placed_as());
-        let Some((_, owner)) = part.filter(|&it| self.access.placement().can_be_continued(it)) else {
-            return Ok(orphans);
-        };
-        for key in table.foreign_keys.iter().filter(|key| key.is_valid) {
-            let Some(reference) = Catalog::new(self.access).reference(&table.name, &key.name)? else { continue };
-            // An heir gets the lost site's copies only with the acceptance.
-            let is_held = |&(owner, _): &(OwnerId, OwnerId)| {
-                let parents = Fragment { table: reference.parent.id, owner };
-                self.access.placement().holding(self.access.site(), parents).is_some_and(|it| it.mode != Mode::Report)
-            };
-            if !key.crossings.iter().filter(|it| it.1 == owner).all(is_held) {
-                continue;
-            }
-            for (at, stored) in rows {
-                if !self.access.follows_gathering(owner, stored.position) {
-                    continue;
-                }
-                table.decode(at, &stored.value, self.access.placement(), &mut row)?;
-                let values = reference.child_values(&row)?;
-                if !values.iter().any(Value::is_null) && !self.has_parent(&reference, owner, &values)? {
-                    let row = table.describe_values(&table.key, &row);
-                    orphans.push(format!("{}: {row} has no parent, against {}", table.name, key.name));
-                }
-            }
-        }
-        Ok(orphans)
+    /// Whether a child comes from a lost site's backup, and its parent may be in a copy that the heir gets only with the acceptance.
+    /// `retire` looks for it before that. It cannot be deleted meanwhile, since the key admits children that are closed.
+    fn is_left_to_acceptance(&self, KeyChange { reference, owner, .. }: &KeyChange) -> bool {
+        let is_elsewhere = |it: &(OwnerId, OwnerId)| it.1 == *owner && !reference.holds_parents(it.0, self.access);
+        let (placement, children) = (self.access.placement(), Fragment { table: reference.child.id, owner: *owner });
+        self.access.format() >= Format::ELEVEN
+            && placement.withheld(children).is_some()
+            && !placement.is_withheld_by_restore(children)
+            && reference.key.crossings.iter().any(is_elsewhere)
     }
 
     fn check_child(&mut self, reference: &Reference, owner: OwnerId, values: Vec<Value>) -> Result {

@@ -23,6 +23,7 @@ use tokio::runtime::Runtime;
 
 use super::manifest::array;
 use super::restore::Cluster;
+use crate::commands::load::Part;
 
 const BATCH_BYTES: usize = 256 << 10;
 const UNDEFINED_TABLE: &str = "42P01";
@@ -117,7 +118,14 @@ pub struct Restored {
 type Version = (Vec<u8>, Position, Option<String>);
 
 /// Sends the last version of each row in any of the files, if the gathered copies lack it and no earlier run has sent it.
-pub fn restore(paths: &[PathBuf], gaps: &[Gap], placement: &Placement, cluster: &Cluster) -> anyhow::Result<Restored> {
+/// What went to an heir that has been lost since counts only if it is among the `saved_jobs`.
+pub fn restore(
+    paths: &[PathBuf],
+    gaps: &[Gap],
+    saved_jobs: &BTreeSet<&str>,
+    placement: &Placement,
+    cluster: &Cluster,
+) -> anyhow::Result<Restored> {
     let is_lacking = |key: &[u8], position| {
         let cut = placement.cut(placement.committer(position), Fragment::of(key).placed_as());
         cut.is_some_and(|it| !it.covers(position))
@@ -132,7 +140,7 @@ pub fn restore(paths: &[PathBuf], gaps: &[Gap], placement: &Placement, cluster: 
         Ok(())
     })?;
     let (batches, left_out, restored) = Default::default();
-    let mut sender = Sender { placement, cluster, runtime: Runtime::new()?, batches, left_out, restored };
+    let mut sender = Sender { placement, cluster, saved_jobs, runtime: Runtime::new()?, batches, left_out, restored };
     read(paths, |key, position, value| match last.get(&key) == Some(&position) && is_lacking(&key, position) {
         true => sender.add((key, position, value.map(str::to_owned))),
         false => Ok(()),
@@ -150,6 +158,7 @@ pub fn restore(paths: &[PathBuf], gaps: &[Gap], placement: &Placement, cluster: 
 struct Sender<'a> {
     placement: &'a Placement,
     cluster: &'a Cluster,
+    saved_jobs: &'a BTreeSet<&'a str>,
     runtime: Runtime,
     /// Each with its size.
     batches: BTreeMap<Fragment, (Vec<Version>, usize)>,
@@ -191,9 +200,11 @@ impl Sender<'_> {
             column(|it| it.2.clone()),
             column(|it| Some(hex::encode(it.1.to_bytes())))
         );
-        let (id, mut kept) = (self.cluster.progress.request_id(&query), Vec::new());
-        if !self.cluster.progress.is_done(&id) {
-            let site = *self.placement.writers(fragment.owner).first().context("some rows have no writer")?;
+        let site = *self.placement.writers(fragment.owner).first().context("some rows have no writer")?;
+        let (progress, part) = (&self.cluster.progress, Part::whole(&query, self.placement.site_name(site)));
+        let (id, mut kept) = (progress.request_id_of(&part), Vec::new());
+        let has_run = |site| progress.part(&part.job, self.placement.site_name(site), &part.rows).is_some();
+        if !self.placement.sites().any(has_run) && !self.saved_jobs.contains(&*part.job) {
             let (mut writer, setting) = (self.writer_at(site)?, format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on"));
             let pieces = [0, 1, 2].map(|index| long.chunks(VALUE_BYTES_MAX).nth(index).unwrap_or_default());
             kept = match self.runtime.block_on(writer.call_with(&id, (&setting, &query), &pieces)) {
@@ -206,7 +217,7 @@ impl Sender<'_> {
             };
             // Otherwise a later run must hear that answer again.
             if !kept.contains(&1) {
-                self.cluster.progress.note_done(&id)?;
+                progress.note_part(&part)?;
             }
         }
         for (index, (key, ..)) in rows.into_iter().enumerate() {

@@ -128,7 +128,7 @@ pub struct Table {
     pub home: Option<String>,
     /// What the old cluster added to each stored `_version`.
     #[serde(default)]
-    version_base: u64,
+    pub version_base: u64,
     /// As in `tidemark.schema_state`, unless an earlier release made the backup. Only the old cluster can make sense of them.
     #[serde(default)]
     pub identity: Option<String>,

@@ -10,7 +10,7 @@ mod doubts;
 pub(super) mod last_writes;
 pub(super) mod manifest;
 mod owners;
-mod pages;
+pub mod pages;
 mod reader;
 mod rehearsal;
 pub(super) mod requests;
@@ -26,7 +26,7 @@ use std::time::Duration;
 use tidemark_harness::{Answer, Connection, Failure};
 
 pub(super) const SCHEMA_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
-const STATE_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_state";
+pub(super) const STATE_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_state";
 /// A node gives up on a statement long before, so this only ends the wait for one that is paused or cut off.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -4,7 +4,7 @@
 //! and then those with a higher a. Each of these is one seek.
 
 use anyhow::ensure;
-use tidemark_harness::Row;
+use tidemark_harness::{Row, Writer};
 use tidemark_sql::literal;
 
 use super::manifest::Table;
@@ -14,6 +14,7 @@ use crate::commands::NEWEST_FORMAT_QUERY;
 const FIRST_PAGE_ROWS: usize = 16;
 const PAGE_BYTES: usize = 1 << 20;
 
+#[derive(Clone)]
 pub struct Pages<'a> {
     table: &'a Table,
     owner: &'a str,
@@ -58,6 +59,19 @@ impl<'a> Pages<'a> {
             self.exact.extend(with_nan);
             rows = reader.rows(&self.query()).await?;
         }
+        self.advance(&rows).map(Some)
+    }
+
+    /// The same as text, with each page read at a position of its own.
+    pub async fn next_rows(&mut self, writer: &mut Writer) -> anyhow::Result<Option<Vec<Row>>> {
+        if self.shared == 0 {
+            return Ok(None);
+        }
+        let rows = writer.read(&self.query()).await?.rows;
+        self.advance(&rows).map(|_| Some(rows))
+    }
+
+    fn advance(&mut self, rows: &[Row]) -> anyhow::Result<Page> {
         let is_owners =
             |row: &Row| row.len() == self.table.columns.len() && row[self.table.key[0]].as_deref() == Some(self.owner);
         ensure!(rows.iter().all(is_owners), "it sent a row of {} that is not one of {}", self.table.name, self.owner);
@@ -71,7 +85,7 @@ impl<'a> Pages<'a> {
             }
             None => self.shared -= 1,
         }
-        Ok(Some(Page { rows: rows.len() as u64, data }))
+        Ok(Page { rows: rows.len() as u64, data })
     }
 
     fn columns_with_nan(&self, rows: &[Row]) -> Vec<usize> {

@@ -89,6 +89,18 @@ impl RequestIds {
     }
 }
 
+/// Those of a backup's ids that are `sought`, unless it knows them only by their receipts.
+pub fn find(manifest: &Manifest, backup: &Path, sought: impl Fn(&str) -> bool) -> anyhow::Result<BTreeSet<String>> {
+    let mut found = BTreeSet::new();
+    for saved in &manifest.request_ids {
+        for line in BufReader::new(File::open(backup.join(&saved.file))?).lines() {
+            let Batch { ids, .. } = serde_json::from_str(&line?)?;
+            found.extend(ids.into_iter().filter(|(id, record)| sought(id) && record != "\\x").map(|(id, _)| id));
+        }
+    }
+    Ok(found)
+}
+
 /// An id can be restored only after its role, and the role's clients must not repeat anything in between. So this has the roles
 /// with ids made without LOGIN, and returns the names of those that must get it back.
 pub fn postpone_logins(manifest: &mut Manifest) -> Vec<String> {

@@ -38,8 +38,7 @@ use self::batches::{BATCH_BYTES, Batch, CopyRows, RowOwner};
 use self::destination::Destination;
 use self::ids::IdColumn;
 use self::layout::Target;
-use self::progress::{Outcome, Part};
-pub use self::progress::{Progress, digest_of};
+pub use self::progress::{Outcome, Part, Progress, digest_of};
 use self::records::Records;
 use self::source::Source;
 use crate::local::FolderArgument;
@@ -225,7 +224,13 @@ pub fn send_file(
         must_stop: false.into(),
         job,
     });
-    let (runtime, earlier) = (Runtime::new()?, progress.parts(&load.name));
+    let (runtime, mut earlier) = (Runtime::new()?, progress.parts(&load.name));
+    // `retire` loads by themselves the rows whose heir has been lost since.
+    earlier.retain(|part| {
+        !load.job.allows_deletions
+            || !matches!(load.job.origin, Origin::Backup { .. })
+            || topology.sites.contains(&part.site)
+    });
     if earlier.iter().any(Part::may_be_loaded) {
         load.require_same_file(topology, &earlier)?;
         runtime.block_on(load.require_same_table(endpoints, topology, &earlier))?;

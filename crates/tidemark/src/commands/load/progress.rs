@@ -83,6 +83,10 @@ struct Known {
 impl Progress {
     /// Until something may have taken effect, the file may be taken over for another `purpose`, as after a mistyped table.
     pub fn open(path: &Path, purpose: &str) -> anyhow::Result<Self> {
+        Self::open_for(path, Some(purpose))
+    }
+
+    fn open_for(path: &Path, purpose: Option<&str>) -> anyhow::Result<Self> {
         let open = || {
             let mut locked = Locked::open(path)?;
             let file = &mut locked.0;
@@ -96,8 +100,9 @@ impl Progress {
 
             let mut known = Known::default();
             text.lines().filter_map(|line| serde_json::from_str(line).ok()).for_each(|note| known.take(note));
-            let purpose = format!("{PURPOSE_START}{purpose:?}");
-            if text.lines().rfind(|line| line.starts_with(PURPOSE_START)) != Some(&purpose) {
+            if let Some(purpose) = purpose.map(|it| format!("{PURPOSE_START}{it:?}"))
+                && text.lines().rfind(|line| line.starts_with(PURPOSE_START)) != Some(&purpose)
+            {
                 let is_unused = known.done.is_empty() && known.parts.values().all(|part| !part.may_be_loaded());
                 ensure!(is_unused, CannotResume("it is from a load with another table or format".into()));
                 write!(file, "\n{purpose}")?;
@@ -106,6 +111,16 @@ impl Progress {
             anyhow::Ok(Self { path: path.into(), file: locked, first_line, known: known.into() })
         };
         open().with_context(|| format!("cannot note the progress in {}", path.display()))
+    }
+
+    /// The parts that may have been loaded under the file at `path`, by their request ids.
+    pub fn sent(path: &Path) -> anyhow::Result<BTreeMap<String, Part>> {
+        if !path.exists() {
+            return Ok(BTreeMap::new());
+        }
+        let progress = Self::open_for(path, None)?;
+        let parts = std::mem::take(&mut progress.known().parts).into_values().filter(Part::may_be_loaded);
+        Ok(parts.map(|part| (progress.request_id_of(&part), part)).collect())
     }
 
     pub fn path(&self) -> &Path {
@@ -195,6 +210,17 @@ impl Drop for Locked {
 }
 
 impl Part {
+    /// A `statement` that is a job by itself, as it is noted once `site` has run it.
+    pub fn whole(statement: &str, site: &str) -> Self {
+        let (job, site, (table, digest)) = (digest_of(statement.as_bytes()), site.to_owned(), Default::default());
+        Self { job, site, table, rows: 0..1, first_line: 1, digest, sent_at: now(), outcome: Outcome::Loaded }
+    }
+
+    /// Whether it was loaded so long before `time` that its request id may be gone by then.
+    pub fn is_long_loaded_at(&self, time: u64) -> bool {
+        self.outcome == Outcome::Loaded && time.saturating_sub(self.sent_at) > REQUEST_IDS_KEPT.as_secs()
+    }
+
     pub fn may_be_loaded(&self) -> bool {
         self.outcome != Outcome::Refused
     }

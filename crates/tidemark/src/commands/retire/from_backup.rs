@@ -5,12 +5,14 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_base::{LayoutId, Lineage, OwnerId, Placement, SiteId};
 use tidemark_harness::Topology;
-use tidemark_sql::ConstraintParts;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
+use tidemark_sql::{ConstraintParts, qualified_name, written_name};
 
+use super::gathered::Gathered;
+use super::lost_heirs::{LostHeirs, Round, Sieve};
 use crate::commands::backup::last_writes::{self, Restored};
 use crate::commands::backup::manifest::{Manifest, Table};
 use crate::commands::backup::restore::Cluster;
@@ -34,14 +36,22 @@ pub struct Target {
     pub survivors: Topology,
     /// It has a loss.
     pub placement: Placement,
+    /// The latest first.
+    pub gathered: Vec<Gathered>,
+    /// Of the tables that exist, and of those that have one.
+    pub layouts: BTreeMap<String, LayoutId>,
+    pub homes: BTreeMap<String, String>,
+    /// False if an heir has a node of the last release. That never replaces an id's record, so a doubt would stay.
+    pub can_settle_ids: bool,
 }
 
 /// Tables, each with an owner.
 type Wanted = Vec<(String, String)>;
 
 impl Target {
-    pub fn lost_sites(&self) -> Vec<SiteId> {
-        self.placement.spec().losses().map(|loss| loss.site).collect()
+    pub fn progress_file(&self, site: SiteId, round: Round) -> PathBuf {
+        let after = round.map(|heir| format!("after-{}.", self.placement.site_name(heir))).unwrap_or_default();
+        self.file(site, &format!("{after}progress"))
     }
 
     pub fn file(&self, site: SiteId, extension: &str) -> PathBuf {
@@ -96,49 +106,37 @@ impl Backup {
         self.manifest.last_writes.contains_key(placement.site_name(lost)) && placement.can_be_continued(part)
     }
 
-    /// Loads all that the lost sites have left unaccepted. `uncopied` is what had no copy, and `earlier` the same for each of the
-    /// [earlier gatherings](Placement::earlier_gatherings). Each keeps its own progress, so that nothing is loaded twice.
+    /// Loads all that the lost sites have left unaccepted. Each gathering keeps its own progress, so that nothing is loaded twice.
     ///
     /// Returns how many last writes cannot be loaded, because their table has been dropped or rewritten.
-    pub fn load_all(&self, to: &Target, uncopied: &Wanted, earlier: Vec<Wanted>) -> anyhow::Result<u64> {
-        let (sites, placement) = (to.lost_sites(), &to.placement);
-        let progress = self.resume(to, sites[0])?.map_err(|advice| anyhow!(advice))?;
-        let mut stranded = self.load_sites((to, &sites), uncopied, &[], progress)?;
-        for (gathering, all) in placement.earlier_gatherings().zip(earlier) {
-            let (first, mut wanted, mut unsure) = (gathering.sites[0], Vec::new(), Vec::new());
-            let backup = self.of(first);
-            for rows in all {
-                // Their heir has been lost too, or the backup is the heir's. It has them as far as they had been loaded.
-                let have_come = uncopied.contains(&rows) && self.has_any(&rows, &to.file(first, "rows"))?;
-                if backup.manifest.incomplete.contains(&rows.1) || have_come && self.earlier.contains_key(&first) {
-                    unsure.push(rows.1);
-                } else if !have_come {
-                    wanted.push(rows);
-                }
-            }
-            match backup.resume(to, first)? {
-                Ok(progress) => stranded += backup.load_sites((to, &gathering.sites), &wanted, &unsure, progress)?,
+    pub fn load_all(&self, to: &Target) -> anyhow::Result<u64> {
+        self.begin_loading(to)?;
+        let mut stranded = 0;
+        for (place, gathered) in to.gathered.iter().enumerate() {
+            let (first, heirs) = (gathered.first(), LostHeirs::new(to, self, place)?);
+            match self.of(first).resume(to, first, None)? {
+                Ok(progress) => stranded += self.of(first).load_sites((to, place), &heirs, progress)?,
+                Err(advice) if place == 0 => bail!(advice),
                 Err(advice) => {
-                    note!("warning: nothing more of {} is loaded, since {advice}.", placement.site_name(first))
+                    note!("warning: nothing more of {} is loaded, since {advice}.", to.placement.site_name(first))
                 }
             }
         }
+        ensure!(
+            to.gathered.len() > 1 || to.placement.spec().losses().all(|loss| loss.earlier.is_empty()),
+            "all the other rows are loaded, but this folder does not know what an earlier loss has left. Use the folder from which \
+             the last site was removed, or leave out --backup to go on without those rows"
+        );
         Ok(stranded)
     }
 
-    /// Does that for `sites` that were gathered together. Of the `unsure` owners, more than the `wanted` rows had no copy.
-    fn load_sites(
-        &self,
-        (to, sites): (&Target, &[SiteId]),
-        wanted: &Wanted,
-        unsure: &[String],
-        progress: Progress,
-    ) -> anyhow::Result<u64> {
-        let (mut cluster, placement) = (to.cluster(progress)?, &to.placement);
+    /// Does that for the gathering at `place`.
+    fn load_sites(&self, (to, place): (&Target, usize), heirs: &LostHeirs, progress: Progress) -> anyhow::Result<u64> {
+        let (mut cluster, placement, first) = (to.cluster(progress)?, &to.placement, to.gathered[place].first());
         let lost = super::list(self.manifest.last_writes.keys());
         let files = Vec::from_iter(self.manifest.last_writes.values().map(|(file, _)| self.path.join(file)));
         let Restored { loaded, mended, stranded, torn } =
-            last_writes::restore(&files, &self.manifest.gaps, placement, &cluster)
+            last_writes::restore(&files, &self.manifest.gaps, &heirs.saved_jobs(), placement, &cluster)
                 .with_context(|| format!("cannot load the last writes of {lost}"))?;
         if mended > 0 {
             say!(
@@ -150,16 +148,22 @@ impl Backup {
             say!("Loaded {loaded} writes of {lost} that its copies lacked from the backup.");
         }
         let rise = placement.highest_version_floor().max(Lineage::VERSION_STEP);
-        let outcome = self.load(&mut cluster, &to.file(sites[0], "rows"), wanted, rise);
-        let is_loaded =
-            |owner: &str| outcome.is_ok() && self.manifest.lacking.iter().chain(unsure).all(|it| it != owner);
-        let settled = self.settle_request_ids((placement, sites), &torn, is_loaded, &mut cluster);
+        // A backup that their heir has made has them only as far as they had been loaded.
+        let is_unsure = |owner: &str| place > 0 && self.manifest.incomplete.contains(owner);
+        let outcome = heirs.wanted().into_iter().try_for_each(|(round, mut wanted)| {
+            wanted.retain(|(_, owner)| !is_unsure(owner));
+            let own = round.map(|_| to.cluster(self.resume(to, first, round)?.map_err(|advice| anyhow!(advice))?));
+            let mut own = own.transpose()?;
+            self.load(own.as_mut().unwrap_or(&mut cluster), &to.file(first, "rows"), &wanted, (heirs, round), rise)
+        });
+        let is_loaded = |owner: &str| outcome.is_ok() && !self.manifest.lacking.contains(owner) && !is_unsure(owner);
+        let settled = self.settle_request_ids((to, place), &torn, is_loaded, &mut cluster);
         outcome.and(settled).map(|()| stranded)
     }
 
     /// Gives advice instead if the progress is that of another backup.
-    fn resume(&self, to: &Target, site: SiteId) -> anyhow::Result<Result<Progress, String>> {
-        let (path, end) = (to.file(site, "progress"), self.manifest.ends.get(to.placement.site_name(site)));
+    fn resume(&self, to: &Target, site: SiteId, round: Round) -> anyhow::Result<Result<Progress, String>> {
+        let (path, end) = (to.progress_file(site, round), self.manifest.ends.get(to.placement.site_name(site)));
         match Progress::open(&path, end.unwrap_or(&self.manifest.position)) {
             Err(error) if error.is::<CannotResume>() => Ok(Err(format!(
                 "rows may have been loaded from another backup. To use this one, delete them at the heir after \
@@ -170,18 +174,20 @@ impl Backup {
         }
     }
 
-    fn has_any(&self, (table, owner): &(String, String), scratch: &Path) -> anyhow::Result<bool> {
-        let Some(table) = self.manifest.tables.iter().find(|it| is_named(&it.name, table)) else { return Ok(false) };
-        Ok(self.rows_of(table, &[owner.as_bytes()], scratch)?.metadata()?.len() > 0)
-    }
-
     /// Loads each of `wanted`, a table with an owner, unless an earlier run has. The progress file is kept for that reason.
     ///
     /// The constraints stay in force, as the other sites are using them. So parents come first, and rows that are rejected are
     /// tried again for as long as any is taken: a row's parent may be further down its own table.
     ///
     /// Every version in those tables first rises by `version_step`, which must take it past all that the lost site can have given.
-    fn load(&self, cluster: &mut Cluster, scratch: &Path, wanted: &Wanted, version_step: u64) -> anyhow::Result<()> {
+    fn load(
+        &self,
+        cluster: &mut Cluster,
+        scratch: &Path,
+        wanted: &Wanted,
+        (heirs, round): (&LostHeirs, Round),
+        version_step: u64,
+    ) -> anyhow::Result<()> {
         let present = cluster.schema()?;
         let owners_in = |table: &Table| {
             let names = present.tables.iter().filter(|now| is_same(table, now)).chain([table]).map(|it| &it.name);
@@ -190,8 +196,17 @@ impl Backup {
             };
             Vec::from_iter(wanted.iter().filter(is_wanted).map(|(_, owner)| owner.as_bytes()))
         };
-        let mut waiting = self.parents_first();
-        waiting.retain(|table| !owners_in(table).is_empty());
+        let rows_of = |table: &Table| {
+            let name = &present.tables.iter().find(|now| is_same(table, now)).unwrap_or(table).name;
+            let sieve = round.map(|_| heirs.sieve(table, name, round)).transpose()?;
+            self.rows_of(table, &owners_in(table), sieve, scratch)
+        };
+        let mut waiting = Vec::new();
+        for table in self.parents_first().into_iter().filter(|table| !owners_in(table).is_empty()) {
+            if round.is_none() || rows_of(table)?.metadata()?.len() > 0 {
+                waiting.push(table);
+            }
+        }
         let misfit = |table: &&Table| {
             Some(format!("  {}, in {}: {}", table.name, table.file, self.misfit(table, &present.tables)?))
         };
@@ -209,7 +224,7 @@ impl Backup {
         loop {
             let (mut unfinished, mut rejections, mut has_loaded) = (Vec::new(), Vec::new(), false);
             for table in waiting {
-                let (name, rows) = (&table.name, self.rows_of(table, &owners_in(table), scratch)?);
+                let (name, rows) = (&table.name, rows_of(table)?);
                 let loaded =
                     self.load_table(table, &present, rows, cluster).with_context(|| format!("cannot load {name}"))?;
                 say!("Loaded {} rows of {name} from the backup.", loaded.rows);
@@ -247,7 +262,7 @@ impl Backup {
         };
         let mut left = Vec::new();
         for table in self.manifest.tables.iter().filter(|saved| !owners.is_empty() && !is_there(saved)) {
-            if self.rows_of(table, &owners, scratch)?.metadata()?.len() > 0 {
+            if self.rows_of(table, &owners, None, scratch)?.metadata()?.len() > 0 {
                 left.push(format!("  {}, in {}", table.name, table.file));
             }
         }
@@ -341,13 +356,21 @@ impl Backup {
     }
 
     /// A file with only these owners' rows. It has the name `scratch` while it is written.
-    fn rows_of(&self, table: &Table, owners: &[&[u8]], scratch: &Path) -> anyhow::Result<File> {
+    fn rows_of(
+        &self,
+        table: &Table,
+        owners: &[&[u8]],
+        mut sieve: Option<Sieve>,
+        scratch: &Path,
+    ) -> anyhow::Result<File> {
         let owner_field = *table.key.first().context("a table has no key")?;
         // COPY's text format escapes every tab and line break within a field, and no owner's name needs an escape.
         let mut rows = BufWriter::new(File::create(scratch)?);
         for line in BufReader::new(File::open(self.path.join(&table.file))?).split(b'\n') {
             let line = line?;
-            if line.split(|&byte| byte == b'\t').nth(owner_field).is_some_and(|owner| owners.contains(&owner)) {
+            if sieve.as_mut().is_none_or(|it| it.passes(&line))
+                && line.split(|&byte| byte == b'\t').nth(owner_field).is_some_and(|owner| owners.contains(&owner))
+            {
                 rows.write_all(&line)?;
                 rows.write_all(b"\n")?;
             }
@@ -359,12 +382,15 @@ impl Backup {
     }
 }
 
-fn is_same(one: &Table, other: &Table) -> bool {
+pub fn is_same(one: &Table, other: &Table) -> bool {
     one.identity.is_some() && one.identity == other.identity
 }
 
 /// A backup has names as SQL quotes them, and the catalog has them bare.
 pub fn is_named(quoted: &str, bare: &str) -> bool {
-    let unquoted = Vec::from_iter(quoted.split("\"\"").map(|part| part.replace('"', ""))).join("\"");
-    unquoted == bare || unquoted.strip_prefix("public.") == Some(bare)
+    qualified_name(quoted).is_ok_and(|it| it == written_name(bare))
+}
+
+pub fn load_statement(table: &Table) -> String {
+    format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement())
 }

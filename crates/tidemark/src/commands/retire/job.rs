@@ -6,19 +6,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::{
-    Heirs, OwnerId, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
+    Format, Heirs, OwnerId, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
 };
 use tidemark_harness::Topology;
 use tidemark_plan::Cluster;
 
 use super::from_backup::{Backup, Target};
+use super::gathered::Gathered;
 use super::losses::Losses;
-use super::{Arguments, POLL_INTERVAL, appointing, find_silent, indexes, list, moved_rows};
+use super::{Arguments, POLL_INTERVAL, appointing, find_silent, indexes, list, moved_rows, orphans};
 use crate::commands::apply::standing::Standing;
 use crate::commands::apply::{nodes, progress};
 use crate::local::Folder;
 use crate::output::{note, say};
-use crate::survey::Roster;
+use crate::survey::{Roster, ask_each};
 
 /// A handover is given up on when its site has been silent for this long.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
@@ -299,6 +300,10 @@ impl Job {
         if step == RetirementStep::Gather {
             self.load_request_ids(outlook).await?;
         }
+        if step == RetirementStep::Seal {
+            let noted = Gathered::note(&self.folder, &outlook.standing.aim.placement);
+            noted.context("cannot note what the earlier losses have left")?;
+        }
         let has_sequel = step != RetirementStep::Seal || self.backup.is_none();
         let mut request =
             RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel, warrants: None };
@@ -348,14 +353,14 @@ impl Job {
 
     /// Loads the rows that no site had a copy of, and makes sure that those which may be incomplete break no constraint.
     async fn mend(&self, outlook: &Outlook, losses: &Losses, may_accept: bool) -> anyhow::Result<()> {
-        let (uncopied, earlier) = (losses.uncopied.clone(), Losses::uncopied_earlier(&outlook.standing));
-        let stranded = self.with_backup(outlook, move |it, to| it.load_all(to, &uncopied, earlier)).await?;
+        let stranded = self.with_backup(outlook, Backup::load_all).await?;
         if !losses.older.is_empty() {
             let survivors = self.topology(outlook)?;
             let breaches = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
             if may_accept || losses.is_empty() {
                 indexes::require_none(&breaches)?;
                 moved_rows::require_none(&self.folder.endpoints()?, &survivors, &losses.older).await?;
+                orphans::require_none(&self.folder.endpoints()?, &survivors, &outlook.standing, &losses.older).await?;
             }
         }
         if stranded > 0 {
@@ -381,8 +386,18 @@ impl Job {
         let Some(backup) = self.backup.clone().filter(|_| placement.spec().loss.is_some()) else {
             return Ok(T::default());
         };
-        let target =
-            Target { folder: self.folder.clone(), survivors: self.topology(outlook)?, placement: placement.clone() };
+        let heirs =
+            outlook.survivors.members.iter().filter(|it| placement.spec().heirs.values().any(|heir| *heir == it.site));
+        let nodes = ask_each(heirs, async |member| member.admin.status().await.ok()).await;
+        let target = Target {
+            can_settle_ids: nodes.iter().flatten().all(|it| it.core.formats_known.newest >= Format::ELEVEN),
+            folder: self.folder.clone(),
+            survivors: self.topology(outlook)?,
+            placement: placement.clone(),
+            gathered: Gathered::all(&self.folder, placement),
+            layouts: outlook.standing.layouts.clone(),
+            homes: outlook.standing.homes.clone(),
+        };
         // The runtime would wait for a blocking task of its own, even after `--timeout`. The work may be cut short at any point.
         let (done, outcome) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || done.send(work(&backup, &target)));

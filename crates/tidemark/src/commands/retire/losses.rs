@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Gathering, OwnerId, Placement, PlacementSpec};
+use tidemark_base::{OwnerId, Placement, PlacementSpec};
 
 use super::from_backup::Backup;
 use crate::commands::apply::standing::Standing;
@@ -13,8 +13,6 @@ use crate::output::say;
 pub struct Losses {
     whole: Vec<String>,
     incomplete: Vec<String>,
-    /// Those tables and owners among the incomplete that no site has a copy of. A backup may have them, perhaps under another name.
-    pub uncopied: Vec<(String, String)>,
     /// The tables and owners of all the incomplete, those that earlier losses have left included.
     pub older: Vec<(String, String)>,
 }
@@ -39,9 +37,6 @@ impl Losses {
                 let rows = format!("  {table}, rows of {name}");
                 if !loss.is_whole(key) && !first.earlier.contains(&(layout, owner)) {
                     losses.older.push((table.clone(), name.to_owned()));
-                }
-                if loss.source(key).is_none() {
-                    losses.uncopied.push((table.clone(), name.to_owned()));
                 }
                 match loss.source(key).map(|source| placement.site_name(source)) {
                     Some(source) if loss.is_whole(key) => {
@@ -76,26 +71,6 @@ impl Losses {
             }
         }
         losses
-    }
-
-    /// For each of the [earlier gatherings](Placement::earlier_gatherings), the tables and owners of which it found no copy.
-    pub fn uncopied_earlier(standing: &Standing) -> Vec<Vec<(String, String)>> {
-        let placement = &standing.in_force.placement;
-        let of_gathering = |gathering: &Gathering| {
-            let mut uncopied = Vec::new();
-            for (table, &layout) in &standing.layouts {
-                for (owner, name) in placement.owners().map(|it| (it, placement.owner_name(it))) {
-                    let mut cuts = gathering.sites.iter().filter_map(|&site| placement.cut(site, (layout, owner)));
-                    if cuts.next().is_some_and(|it| !it.has_copy)
-                        && standing.homes.get(table).is_none_or(|it| it == name)
-                    {
-                        uncopied.push((table.clone(), name.to_owned()));
-                    }
-                }
-            }
-            uncopied
-        };
-        placement.earlier_gatherings().map(of_gathering).collect()
     }
 
     /// Whether there is nothing that the operator must accept.

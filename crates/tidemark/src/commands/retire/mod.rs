@@ -10,10 +10,14 @@
 
 mod appointing;
 mod from_backup;
+mod gathered;
 pub mod indexes;
 mod job;
 mod losses;
+mod lost_heirs;
 pub mod moved_rows;
+mod orphans;
+mod other_folders;
 mod preview;
 mod request_ids;
 
@@ -26,6 +30,7 @@ use anyhow::{Context, ensure};
 use tidemark_base::{Heirs, SiteId, Stage};
 
 use self::from_backup::Backup;
+use self::gathered::Gathered;
 use self::job::Job;
 use super::apply::standing::leaders;
 use crate::commands::backup::continuous::copy_ends::{note_copies, note_of_copies};
@@ -198,8 +203,10 @@ impl Arguments {
             sites.extend(aim.spec().losses().map(|loss| loss.site));
         }
         let Some(mut backup) = extract(sites.clone()).await? else { return Ok(None) };
-        for earlier in standing.in_force.placement.gatherings().filter(|it| !sites.contains(&it.sites[0])) {
-            backup.earlier.extend(extract(earlier.sites.clone()).await?.map(|it| (earlier.sites[0], it)));
+        for earlier in Gathered::all(folder, &standing.in_force.placement) {
+            if !sites.contains(&earlier.first()) {
+                backup.earlier.extend(extract(earlier.sites()).await?.map(|it| (earlier.first(), it)));
+            }
         }
         Ok(Some(Arc::new(backup)))
     }

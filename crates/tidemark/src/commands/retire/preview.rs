@@ -139,7 +139,11 @@ async fn remains(Outlook { standing, present, .. }: &Outlook) -> anyhow::Result<
     let (leaders, placement) = (leaders(present.members.iter()).await, &standing.in_force.placement);
     let aim = standing.aim.placement.spec();
     let is_gathering = aim.loss.is_some() && standing.unfinished.as_ref().is_some_and(|it| it.stage < Stage::Switch);
-    let mut remains = Remains { gathering: is_gathering.then(|| aim.clone()), ..Remains::default() };
+    let mut remains = Remains {
+        gathering: is_gathering.then(|| aim.clone()),
+        has_undone_nothing: !standing.last_was_undoing,
+        ..Remains::default()
+    };
     for site in placement.sites().filter(|&site| present.cluster.site(placement.site_name(site)).is_some()) {
         let name = placement.site_name(site);
         let (_, status) =

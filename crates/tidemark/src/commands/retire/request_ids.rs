@@ -2,31 +2,36 @@
 //!
 //! They come before any row, so that no request runs twice. The heir confirms only those that its copies cover. Each of the others
 //! is settled once the rows have been loaded: either all its writes are there now, or it stays in doubt, also in any backup of the heir.
+//! An id that does not say where it wrote is presumed to have written all that its site could, and that had no copy.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Doubt, Fragment, LayoutId, OwnerId, Placement, Position, Provenance, SiteId};
 
 use super::from_backup::{Backup, Target};
+use super::gathered::Part;
 use crate::commands::backup::requests;
 use crate::commands::backup::restore::Cluster;
 use crate::commands::load::Progress;
-
-type Part = (LayoutId, OwnerId);
 
 impl Backup {
     /// That does no harm if the heir has them already.
     pub fn load_request_ids(&self, to: &Target) -> anyhow::Result<()> {
         let placement = &to.placement;
-        let own = Vec::from_iter(placement.spec().losses().flat_map(|loss| loss.holders.keys().copied()));
-        let earlier = placement.earlier_gatherings().map(|it| (it.sites.clone(), Vec::from_iter(it.parts())));
-        for (sites, parts) in [(to.lost_sites(), own)].into_iter().chain(earlier) {
-            // A site may have become the heir of one of these after the backup.
-            let owners = sites.iter().map(|&site| placement.owner_of(site)).chain(parts.iter().map(|it| it.1));
-            let owners = Vec::from_iter(owners.map(|it| placement.owner_name(it).to_owned()));
-            let progress = Progress::open(&to.file(sites[0], "requests"), "request ids")?;
-            let (mut cluster, backup) = (to.cluster(progress)?, self.of(sites[0]));
-            let mark = |_: &str, record: &[u8]| {
+        for (place, gathered) in to.gathered.iter().enumerate() {
+            let (owners, first) = (to.owners_of_ids(place), gathered.first());
+            let progress = Progress::open(&to.file(first, "requests"), "request ids")?;
+            let (mut cluster, backup) = (to.cluster(progress)?, self.of(first));
+            let mut presumed = to.presumed_parts(place);
+            presumed.retain(|_, (_, parts)| to.can_settle_ids && !parts.is_empty());
+            let mark = |owner: &str, record: &[u8]| {
+                if let Some((site, parts)) = presumed.get(owner).filter(|_| Provenance::of(record).is_none()) {
+                    let (position, doubt) = (Some(Position::MIN), Some(Doubt::UntilLoaded));
+                    return Some(Provenance::set(
+                        record,
+                        Some(Provenance { site: *site, parts: parts.clone(), position, doubt }),
+                    ));
+                }
                 let doubt = |it: &Provenance| it.doubt.or_else(|| backup.doubt_at_first(it, placement));
                 Some(Provenance::replace(record, |it| Some(Provenance { doubt: doubt(&it), ..it })))
             };
@@ -68,15 +73,21 @@ impl Backup {
     /// Those rows may be of a site that was lost long before. Its ids are settled too, if they come from its own backup.
     pub(super) fn settle_request_ids(
         &self,
-        (placement, sites): (&Placement, &[SiteId]),
+        (to, place): (&Target, usize),
         torn: &BTreeSet<Position>,
         is_loaded: impl Fn(&str) -> bool,
         cluster: &mut Cluster,
     ) -> anyhow::Result<()> {
+        let (placement, sites) = (&to.placement, to.gathered[place].sites());
+        let mut presumed = to.presumed_parts(place);
+        presumed.retain(|_, (_, parts)| parts.iter().all(|part| is_loaded(placement.owner_name(part.1))));
         let has_no_copy =
             |&part: &Part| sites.iter().any(|&it| placement.cut(it, part).is_some_and(|cut| !cut.has_copy));
         let is_back = |part: &Part| has_no_copy(part) && is_loaded(placement.owner_name(part.1));
         let settle = |owner: &str, record: &[u8]| {
+            if presumed.contains_key(owner) && !record.is_empty() && Provenance::of(record).is_none() {
+                return Some(Provenance::set(record, None));
+            }
             let provenance =
                 Provenance::of(record).filter(|it| it.doubt.is_none() && !self.is_left_behind(it, placement));
             let Provenance { site, parts, position, .. } = provenance?;
@@ -103,6 +114,27 @@ impl Backup {
             uncopied.iter().all(is_back).then(|| Provenance::replace(record, |_| None))
         };
         requests::restore(&self.manifest, &self.path, None, Some(&settle), cluster).map(drop)
+    }
+}
+
+impl Target {
+    /// A lost site may have become the heir of one of these after the backup.
+    fn owners_of_ids(&self, place: usize) -> Vec<String> {
+        let (placement, gathered) = (&self.placement, &self.gathered[place]);
+        let owners = gathered.sites().into_iter().map(|site| placement.owner_of(site)).chain(gathered.owners());
+        owners.map(|it| placement.owner_name(it).to_owned()).collect()
+    }
+
+    /// For each retired site whose rows were first lost with the gathering at `place`: what it can have written that had no copy.
+    fn presumed_parts(&self, place: usize) -> BTreeMap<&str, (SiteId, BTreeSet<Part>)> {
+        let (placement, gathered) = (&self.placement, &self.gathered[place]);
+        let earlier = BTreeSet::from_iter(self.gathered[place + 1..].iter().flat_map(|it| it.owners()));
+        let sites = (&gathered.owners() - &earlier).into_iter().map(|it| SiteId(it.0));
+        let of_site = |site| {
+            let could_write = |it: &Part| it.1 == placement.owner_of(site) || placement.authors(it.1).contains(&site);
+            (placement.site_name(site), (site, BTreeSet::from_iter(gathered.uncopied().filter(could_write))))
+        };
+        sites.filter(|&it| placement.is_retired(it)).map(of_site).collect()
     }
 }
 

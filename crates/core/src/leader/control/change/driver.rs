@@ -238,7 +238,8 @@ impl Driver {
         };
         let aim = context.change.as_ref().filter(|(_, step)| step.stage < Stage::Switch);
         let gathering = aim.map(|(change, _)| &change.new.placement).filter(|it| it.loss.is_some()).cloned();
-        Some(Remains { survivors: survivors().map(word_of).collect::<Option<_>>()?, gathering })
+        let has_undone_nothing = context.change.as_ref().is_some_and(|(change, _)| !change.is_undoing());
+        Some(Remains { survivors: survivors().map(word_of).collect::<Option<_>>()?, gathering, has_undone_nothing })
     }
 
     /// The next change of a retirement, if one is to follow the change that has settled. It is `Some(None)` until that is due.
