@@ -58,8 +58,8 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Valu
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
 pub use stored::{
-    Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, literals_of_argument, literals_of_table,
-    literals_of_view, meaning, sequences_behind_default, sequences_in_default,
+    Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, is_of_identity, literals_of_argument,
+    literals_of_table, literals_of_view, meaning, sequences_behind_default, sequences_in_default,
 };
 use variable::Variable;
 pub use view::compile_view;

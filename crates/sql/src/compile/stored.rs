@@ -130,6 +130,12 @@ pub fn identity_sequence(table: &Table, at: usize, access: &mut dyn Access) -> R
     name.map_or(Ok(None), |name| Catalog::new(access).sequence(&name))
 }
 
+pub fn is_of_identity(sequence: &Sequence, catalog: &mut Catalog) -> Result<bool> {
+    let Some((table, column)) = &sequence.owned_by else { return Ok(false) };
+    let Some(table) = catalog.table(table)? else { return Ok(false) };
+    Ok(identity_sequence(&table, *column, catalog.access)?.is_some_and(|it| it.name == sequence.name))
+}
+
 /// The users' functions that an argument's default calls.
 pub fn calls_in_argument_default(argument: &Argument, access: &mut dyn Access) -> Result<Vec<Signature>> {
     let mut compiler = Compiler::new(access);

@@ -5,8 +5,10 @@ use tidemark_value::{SqlError, Type};
 
 use super::ownership::{require_forward, require_no_ids_from};
 use super::{already_exists, made_up_name};
-use crate::catalog::{Catalog, Counter, Sequence, Table, literal, name_beside, own_name, resolve_type, shown_name};
-use crate::compile::{identity_sequence, writable_column};
+use crate::catalog::{
+    Catalog, Counter, Sequence, Table, literal, name_beside, own_name, resolve_type, shown_name, split_name,
+};
+use crate::compile::{is_of_identity, writable_column};
 use crate::drawing;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::{Generator, SequenceOptions};
@@ -156,15 +158,16 @@ fn set_options(sequence: &mut Sequence, options: &SequenceOptions, catalog: &mut
         return invalid(format!("CACHE ({cache}) must be greater than zero"));
     }
     if let Some(owner) = &options.owned_by {
-        if let Some((table, column)) = &sequence.owned_by
-            && identity_sequence(&*catalog.named_table(table)?, *column, catalog.access)?
-                .is_some_and(|it| it.name == sequence.name)
-        {
+        if is_of_identity(sequence, catalog)? {
             return Err(unsupported("changing the owner of an identity column's sequence", "Drop the identity.").into());
         }
         sequence.owned_by = None;
         if let Some((table, column)) = owner {
             let table = catalog.existing_table(table)?;
+            if split_name(&table.name).0 != split_name(&sequence.name).0 && !catalog.is_restoring {
+                let message = "sequence must be in same schema as table it is linked to";
+                return Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
+            }
             sequence.owned_by = Some((table.name.clone(), writable_column(&table, column)?));
         }
     }

@@ -18,7 +18,7 @@ use crate::catalog::{
     self, Catalog, Check, ColumnStyle, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table,
     View, literal, own_name, parse_name, split_name,
 };
-use crate::compile::{Binding, Setting, meaning};
+use crate::compile::{Binding, Setting, is_of_identity, meaning};
 use crate::ddl::is_builtin;
 use crate::error::Result;
 use crate::run::pay;
@@ -48,9 +48,14 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         objects.search_path.extend(schema);
     }
     tables::as_relations().iter().for_each(|relation| loader.add_relation(relation.clone()));
-    for sequence in catalog.sequences()? {
+    for mut sequence in catalog.sequences()? {
         pay(catalog.access, ROW_NANOSECONDS)?;
-        loader.add_sequence(sequence);
+        let is_identity = is_of_identity(&sequence, &mut catalog)?;
+        // Earlier releases allowed an owner in another schema, which PostgreSQL could not load.
+        sequence
+            .owned_by
+            .take_if(|(table, _)| qualifies && !is_identity && split_name(table).0 != split_name(&sequence.name).0);
+        loader.add_sequence(sequence, is_identity);
     }
     for table in &tables {
         let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
@@ -108,7 +113,7 @@ impl<'tables> Loader<'tables> {
         self.objects.schemas.push(Schema { oid, name: name.into() });
     }
 
-    fn add_sequence(&mut self, sequence: catalog::Sequence) {
+    fn add_sequence(&mut self, sequence: catalog::Sequence, is_identity: bool) {
         let catalog::Sequence { of, start, increment, min, max, cache, .. } = sequence;
         let owner = sequence.owned_by.as_ref().and_then(|(table, column)| {
             let table = self.tables.get(table.as_str())?;
@@ -119,7 +124,7 @@ impl<'tables> Loader<'tables> {
             |((name, of), number)| Attribute { not_null: true, ..Attribute::new(name, number, of, Modifier::None) };
         let relation = Relation {
             columns: columns.into_iter().zip(1..).map(column).collect(),
-            sequence: Some(Sequence { of, start, increment, min, max, cache, owner }),
+            sequence: Some(Sequence { of, start, increment, min, max, cache, owner, is_identity }),
             grants: sequence.grants,
             ..self.relation(serial_oid(sequence.serial), &sequence.name, 'S')
         };

@@ -116,6 +116,8 @@ pub struct Sequence {
     pub cache: i64,
     /// The table and the number of the column that it belongs to.
     pub owner: Option<(u32, i32)>,
+    /// Whether that column draws from it as an identity. It may own other sequences too.
+    pub is_identity: bool,
 }
 
 #[derive(Default)]

@@ -41,7 +41,38 @@ pub fn view(view: &mut View, catalog: &mut Catalog) -> Result {
     Ok(())
 }
 
-/// Writes its table before each column that has gained a namesake since the view was made.
+/// Replaces each `*` or `TABLE` that stands for one table's columns by those that the table had when the view was made.
+fn stars(view: &mut View, catalog: &mut Catalog) -> Result {
+    let mut lists = Vec::new();
+    for (table, width) in &view.widths {
+        if let Some(table) = catalog.table(table)?.filter(|it| it.columns.len() > *width) {
+            let older = table.visible_columns().filter(|(at, _)| at < width);
+            lists.push(Vec::from_iter(older.map(|(_, column)| quoted(&column.name))));
+        }
+    }
+    let (setting, words) = (Setting::Query(view.clone().into()), words(&view.source)?);
+    let mut meaning = |source: &str| meaning(source, &setting, view.search_path.as_deref(), catalog.access);
+    let wanted = meaning(&view.source)?;
+    for (at, (range, word)) in words.iter().enumerate().rev() {
+        let (head, tail) = (view.source[..range.start].to_owned(), view.source[range.end..].to_owned());
+        let (before, after) = match word {
+            Word::Star => ("", ""),
+            _ if view.source[range.clone()].eq_ignore_ascii_case("table") => ("SELECT", "FROM"),
+            _ => continue,
+        };
+        let qualifier = if at >= 2 && words[at - 1].1 == Word::Dot { &head[words[at - 2].0.start..] } else { "" };
+        for list in &lists {
+            let tried = format!("{head}{before} {} {after}{tail}", list.join(&format!(", {qualifier}")));
+            if meaning(&tried)? == wanted {
+                view.source = tried;
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Keeps columns that came after the view out of its text: out of each `*`, and of each name that has gained a namesake.
 pub fn columns(view: &mut View, catalog: &mut Catalog) -> Result {
     let mut newer = BTreeSet::new();
     for (table, width) in &view.widths {
@@ -52,6 +83,7 @@ pub fn columns(view: &mut View, catalog: &mut Catalog) -> Result {
     if newer.is_empty() || !is_outgrown(view, catalog)? {
         return Ok(());
     }
+    stars(view, catalog)?;
     let (setting, words) = (Setting::Query(view.clone().into()), words(&view.source)?);
     let mut meaning = |source: &str| meaning(source, &setting, view.search_path.as_deref(), catalog.access);
     let names = words

@@ -139,7 +139,7 @@ fn tables(objects: &Objects, rows: &mut Rows) {
 }
 
 fn columns(objects: &Objects, rows: &mut Rows) {
-    let owned = objects.sequences().filter_map(|(_, sequence)| Some((sequence.owner?, sequence)));
+    let owned = objects.sequences().filter(|(_, it)| it.is_identity).filter_map(|(_, it)| Some((it.owner?, it)));
     let owned: std::collections::HashMap<_, _> = owned.collect();
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
         row!(rows, column_name: &column.name, ordinal_position: column.number, is_nullable: yes(!column.not_null),
@@ -149,7 +149,7 @@ fn columns(objects: &Objects, rows: &mut Rows) {
             identity_generation: column.identity.map(|letter| if letter == 'a' { "ALWAYS" } else { "BY DEFAULT" }));
         rows.amend(naming_table(objects, table));
         rows.amend(measures(column).into_iter().map(|(name, number)| (name, number.into())));
-        if let Some(sequence) = owned.get(&(table.oid, column.number)).filter(|_| column.identity.is_some()) {
+        if let Some(sequence) = owned.get(&(table.oid, column.number)) {
             let names = ["identity_start", "identity_increment", "identity_maximum", "identity_minimum"];
             let numbers = [sequence.start, sequence.increment, sequence.max, sequence.min];
             rows.amend(names.into_iter().zip(numbers.map(|number| number.to_string().into())));
@@ -196,9 +196,7 @@ fn views(objects: &Objects, rows: &mut Rows) {
 
 /// The standard leaves out those of identity columns.
 fn sequences(objects: &Objects, rows: &mut Rows) {
-    let identity = |(table, number)| objects.relation(table)?.column(number)?.identity;
-    for (relation, sequence) in objects.sequences().filter(|(_, sequence)| sequence.owner.and_then(identity).is_none())
-    {
+    for (relation, sequence) in objects.sequences().filter(|(_, sequence)| !sequence.is_identity) {
         row!(rows, sequence_schema: objects.schema_name(relation.schema), sequence_name: &relation.name,
             data_type: data_type(sequence.of), numeric_precision: 8 * i32::from(sequence.of.size()),
             start_value: sequence.start.to_string(), minimum_value: sequence.min.to_string(),

@@ -257,9 +257,9 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
     let mut add = |class: u32, oid: u32, table: u32, column: i32, kind: char| {
         row!(rows, classid: class, objid: oid, refobjid: table, refobjsubid: column, deptype: kind);
     };
-    for (relation, (table, number)) in objects.sequences().filter_map(|(one, sequence)| Some((one, sequence.owner?))) {
-        let identity = objects.relation(table).and_then(|table| table.column(number)?.identity);
-        add(class::RELATION, relation.oid, table, number, if identity.is_some() { 'i' } else { 'a' });
+    for (relation, sequence) in objects.sequences() {
+        let Some((table, number)) = sequence.owner else { continue };
+        add(class::RELATION, relation.oid, table, number, if sequence.is_identity { 'i' } else { 'a' });
     }
     let mut behind_constraints = std::collections::HashSet::new();
     for constraint in &objects.constraints {
