@@ -155,7 +155,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | stale_statement_fails_after_bind | fixed | its script |
 | J6 | open | It is repeat_gets_no_answer, below |
 | J68 | not reached | The review of the thrifty quorum left out five nodes and snapshot installs |
-| J71 | not reached | crates/tidemark/tests/interruptions.rs once reported a lost booking at an heir killed at the switch |
+| J71 | not reproduced | Its test, which loses a site at each step of the acceptance, passed ten more times at 6da57b33. control-log.md shows how the old check could raise that alarm |
 | J79 | not reproduced | All four staged their fault at the first try, at 6da57b33. They stay in races.txt, each with a deterministic test. uncommitted_pieces_fill_memory must now say OK |
 | J82 | not reached | The simulator's check of the standby leaves out changes of the schema and large updates, and SQL clients never await it |
 | J84 | not reached | P44's 500 ms grew by a round trip, with no planted mistake for the cap; six of 1,400 seeds in that run stopped at "a block keeps losing" (742ece62 may be the cure) |
@@ -409,3 +409,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | given_id_repeats_version_at_other_owner | open | expected failure; a site cannot know another's deleted versions. The case within one site was not built |
 | scope_lifts_what_view_and_definer_guard | fixed | its script; 42501 |
 | conflict_target_and_sequence_pass_unchecked | fixed | its script, and a_finished_portal_keeps_the_tag_of_its_command |
+| dump_makes_second_identity_of_owned_sequence, sequence_owned_across_schemas_spoils_dump, pg_dump_refuses_union_view_after_added_column | fixed | their scripts |
+| seed 980004668 | fixed | the check's error: check_keeps_write_that_only_undone_copy_got |
+| leads: `import` of the highest int4 id exhausts the sequence; a dumped counter after INCREMENT and MAXVALUE were changed | open | each seen by an independent test of clients, with no script |
