@@ -6,7 +6,7 @@
 
 **Cause.** The driver sends each statement as a Query of its own, without waiting. The session refused the first and forgot that.
 
-**Fix.** The session holds the refusal back until more input comes, or for a second. What comes by then was sent unaware, so its queries are refused too unless they have an id. That goes on until the client is silent for a second.
+**Fix.** The session holds the refusal back until more input comes, or for a second. What comes by then was sent unaware, so its queries are refused too unless they have an id. That goes on until the client is silent for a second, [within bounds](refused_id_stops_shared_connection_for_good.md).
 
 **A wrong guess.** The first fix looked only at input that had arrived. But the driver flushes each Query, and one write of two got through.
 

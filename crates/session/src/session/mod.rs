@@ -8,6 +8,7 @@ mod cursors;
 mod extended;
 mod named;
 mod parameter_types;
+mod refused_id;
 mod repeats;
 mod rollback;
 mod simple;
@@ -27,6 +28,7 @@ use tidemark_sql::setting::LOGIN_TIME_ZONE;
 use tidemark_value::{ChangedSettings, Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
+use self::refused_id::RefusedId;
 use crate::block::{Block, BlockStatus};
 use crate::cursors::{Change, Cursors};
 use crate::history::History;
@@ -47,8 +49,6 @@ use crate::{Host, Location, Metric, Ran, Shared, Watch, errors};
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// What keeping track of a call costs, beyond the messages that made it.
 const CALL_OVERHEAD_BYTES: usize = 192;
-/// A client that is silent for so long is taken to be waiting for its answer.
-const PAUSE_IN_REQUEST_MAX: Duration = Duration::from_secs(1);
 
 /// The errors that speak of a whole transaction, unless a function raised them. When statements come together with
 /// their COMMIT, one of these ends the block, as a failed COMMIT does. Any other leaves it failed.
@@ -97,8 +97,8 @@ pub struct Session<H: Host> {
     /// The request id of a transaction that failed because a statement must be prepared again, and its first statement. Drivers
     /// do that and send it again unasked, so on a direct connection the id goes to the next query if that is the same.
     id_for_rerun: Option<(String, Arc<Statement>)>,
-    /// Whether a request id has been refused, and the client has sent all that followed without waiting to hear of that.
-    is_behind_refused_id: bool,
+    /// Set if a request id has been refused, and the client may have sent all that followed without hearing of that.
+    refused_id: Option<Box<RefusedId>>,
     /// The next messages, if they have been taken from the host in search of a request id.
     read_ahead: VecDeque<Result<Frame, Hangup>>,
 }
@@ -140,7 +140,7 @@ impl<H: Host> Session<H> {
             history: History::new(login.position),
             exchange: Exchange::default(),
             id_for_rerun: None,
-            is_behind_refused_id: false,
+            refused_id: None,
             read_ahead: VecDeque::new(),
             runner: Runner::new(host, shared, login.location, login.identity, sender, login.watch, memory.reserve()),
             memory,
@@ -174,6 +174,9 @@ impl<H: Host> Session<H> {
         let Some(frame) = next.transpose()? else { return self.await_input().await };
         self.exchange.is_preparing = matches!(frame.tag, tag::PARSE | tag::DESCRIBE);
         self.exchange.has_begun = true;
+        if let Some(refused) = &mut self.refused_id {
+            refused.is_extended |= frame.tag == tag::SYNC;
+        }
         let ends_exchange = match frame.tag {
             tag::TERMINATE => return Err(Hangup::Quiet),
             tag::SYNC => true,
@@ -304,8 +307,8 @@ impl<H: Host> Session<H> {
     /// Sends ReadyForQuery.
     async fn end_exchange(&mut self) -> Result<(), Hangup> {
         self.exchange = Exchange::default();
-        if self.is_behind_refused_id && self.read_ahead.is_empty() {
-            self.is_behind_refused_id = Box::pin(self.host().has_input_within(PAUSE_IN_REQUEST_MAX)).await;
+        if self.refused_id.is_some() && self.read_ahead.is_empty() {
+            Box::pin(self.await_rest_of_refused_request()).await;
         }
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
@@ -383,7 +386,7 @@ impl<H: Host> Session<H> {
             let rerun = rerun.filter(|_| own_id.is_none() && self.settings.is_direct_connection);
             let request_id = self.settings.take_request_id().or(rerun.map(|(request_id, _)| request_id));
             request_id.into_iter().chain(own_id).try_for_each(|request_id| transaction.name(request_id))?;
-            if self.is_behind_refused_id && !transaction.has_request_id() {
+            if self.refused_id.is_some() && !transaction.has_request_id() {
                 return Err(errors::behind_refused_id());
             }
         }
@@ -484,7 +487,7 @@ impl<H: Host> Session<H> {
             true => Box::pin(self.execute_calls(Ending::StayOpen)).await,
             // Its client would take the next transaction for safe to repeat.
             false if self.settings.has_local_request_id() => {
-                self.is_behind_refused_id = true;
+                self.note_refused_id();
                 let message = "a local tidemark.request_id would end with this transaction, and name no query";
                 Err(SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message)
                     .with_hint("Send it together with its query, or after BEGIN, or do not make it local."))

@@ -33,7 +33,8 @@ impl<H: Host> Session<H> {
             return Ok(());
         }
         // A COMMIT that fails ends its block.
-        (self.block.status, self.is_behind_refused_id) = (BlockStatus::None, true);
+        self.block.status = BlockStatus::None;
+        self.note_refused_id();
         Err(errors::stray_request_id())
     }
 
