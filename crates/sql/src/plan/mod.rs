@@ -4,6 +4,7 @@
 //! the columns of each row being looked at. So a correlated subquery or a statement in a function needs no binding,
 //! and running one allocates nothing for its inputs. A plan is immutable, and shared between threads.
 
+mod clock_use;
 mod expr;
 mod query;
 mod reach;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 
 use tidemark_value::ChangedSettings;
 
+pub use clock_use::{ClockOrder, ClockUse};
 pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind, Use};
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input, Kept,
@@ -59,7 +61,12 @@ pub struct Plan {
     /// See [`Unit::guarded`].
     pub guarded: BTreeSet<Requirement>,
     pub chances: BTreeSet<Chance>,
+    pub clock_orders: BTreeSet<ClockOrder>,
     pub reads_feed_or_draw: bool,
+    /// Whether the statement itself does.
+    pub reads_clock: bool,
+    /// See [`Unit::passes_clock`]. This covers its functions too.
+    pub passes_clock: bool,
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
@@ -167,8 +174,11 @@ pub struct Unit {
     pub writes: bool,
     pub has_volatile_call: bool,
     pub chances: BTreeSet<Chance>,
+    pub clock_orders: BTreeSet<ClockOrder>,
     pub reads_feed_or_draw: bool,
     pub reads_clock: bool,
+    /// Whether it gives a user's function an argument that is computed from the clock.
+    pub passes_clock: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     /// Whether it cancels statements or ends connections.

@@ -7,7 +7,10 @@ use tidemark_value::CastContext;
 use super::agreement::{Agreement, Subject};
 use crate::catalog::{Catalog, ReferentialAction, Table};
 use crate::error::{Result, unsupported};
-use crate::plan::{Chance, Conflict, Data, Expr, Insert, Plan, Select, Source, Unit, Write, WriteKind};
+use crate::plan::{
+    Chance, Choice, ClockOrder, ClockUse, Conflict, Data, Expr, Insert, Plan, Select, Source, Test, Unit, Write,
+    WriteKind,
+};
 
 pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) -> Result {
     let refuse = |what: &str, hint| Err(unsupported(format!("{what} under `tidemark each`"), hint).into());
@@ -22,8 +25,9 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
     } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
         let hint = "Join it on the owner column, and not in a function; or first copy what you need to another table.";
         refuse("reading other owners' rows of a table that is written", hint)
-    } else if plan.routines.iter().any(|(routine, _)| samples(&routine.unit))
+    } else if plan.routines.iter().any(|(routine, _)| samples(&routine.unit, plan))
         || !plan.chances.iter().all(|chance| concerns_one_site(chance, write))
+        || plan.clock_orders.iter().any(|order| order.uses.holds_in(plan) && !is_at_one_site(order, write))
     {
         let hint = "End each ORDER BY with the primary key's columns, and first store what is drawn once for all rows.";
         refuse(
@@ -33,6 +37,8 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
     } else if matches!(&write.kind, WriteKind::Insert(insert) if !agrees_on_owners(write, insert, plan)) {
         let hint = "Give the owner column the owner of the row that is read, or call volatile functions only for other columns.";
         refuse("an INSERT whose rows or owners each site may work out differently", hint)
+    } else if takes_owner_from_clock(write, plan) {
+        refuse("taking an owner from the clock", "Work out the owner first, and name it.")
     } else {
         Ok(())
     }
@@ -118,8 +124,51 @@ fn has_rows_of_tables(query: &Select) -> bool {
     }
 }
 
-fn samples(function: &Unit) -> bool {
-    function.chances.iter().any(|chance| chance.reads_tables && (function.has_volatile_call || chance.is_by_clock))
+/// Whether an UPDATE or a DELETE compares its rows' owner with a value that comes from the clock.
+fn takes_owner_from_clock(write: &Write, plan: &Plan) -> bool {
+    let mut choices = match &write.kind {
+        WriteKind::Insert(_) => return false,
+        // One that only seeks one owner has no reach.
+        WriteKind::Update(scan, _) | WriteKind::Delete(scan, _) => {
+            Vec::from_iter(scan.probes.iter().flat_map(|it| &it.owner))
+        }
+        WriteKind::Joined(_) => vec![],
+    };
+    let written = write.reaches.iter().filter(|reach| reach.is_written);
+    let mut tests = Vec::from_iter(written.flat_map(|reach| reach.by_rows.iter().chain([&reach.by_values])));
+    while let Some(test) = tests.pop() {
+        match test {
+            Test::Among(choice) => choices.push(choice),
+            // A function may well ask of each owner whether it is open now.
+            Test::Holds(condition) if ClockUse::of([condition].into_iter(), None, |_| false) == ClockUse::Yes => {
+                return true;
+            }
+            Test::All(inner) | Test::Any(inner) => tests.extend(inner),
+            Test::ForSomeRow(rows) => tests.push(&rows.test),
+            _ => {}
+        }
+    }
+    ClockUse::of(choices.into_iter().map(|(Choice::One(it) | Choice::AnyOf(it))| it), None, |_| false).holds_in(plan)
+}
+
+/// Unlike a random one, such an order is the same for all of a site's rows, even if it is worked out for each of them.
+fn is_at_one_site(order: &ClockOrder, write: &Write) -> bool {
+    let mut reads = write.reaches.iter().filter(|reach| order.tables.contains(&reach.admitted));
+    reads.all(|reach| reach.by_values.keeps_to_written())
+        || picks_within_owners(write)
+            .is_some_and(|query| order.query == query.outline || hands_on(query, Some(order.query)))
+}
+
+fn samples(function: &Unit, plan: &Plan) -> bool {
+    let is_by_clock = |order: &ClockOrder| match order.uses {
+        ClockUse::IfStatementDoes => plan.passes_clock || ClockUse::IfFunctionsDo.holds_in(plan),
+        uses => uses.holds_in(plan),
+    };
+    function.clock_orders.iter().any(is_by_clock)
+        || function
+            .chances
+            .iter()
+            .any(|chance| chance.reads_tables && (function.has_volatile_call || chance.is_by_clock))
 }
 
 fn concerns_one_site(chance: &Chance, write: &Write) -> bool {
@@ -134,7 +183,7 @@ fn concerns_one_site(chance: &Chance, write: &Write) -> bool {
     chance.outer.iter().any(is_for_one_row)
         || chance.reads_tables && reads_only_its_share(write)
         || picks_within_owners(write)
-            .is_some_and(|query| chance.query == Some(query.outline) || hands_on(query, chance))
+            .is_some_and(|query| chance.query == Some(query.outline) || hands_on(query, chance.query))
 }
 
 /// Whether the `chance` is a subquery among the outputs of `query`.
@@ -144,15 +193,15 @@ fn runs_for_each_row(query: &Select, chance: &Chance) -> bool {
     query.outputs.iter().chain(late).any(|output| output.has_part(&is_it))
 }
 
-/// Whether each row of `query` is made from one row of the `chance`, which no other row uses.
-fn hands_on(query: &Select, chance: &Chance) -> bool {
+/// Whether each row of `query` is made from one row of the query with that `outline`, which no other row uses.
+fn hands_on(query: &Select, outline: Option<usize>) -> bool {
     let is_cut = query.limit.is_some() || query.offset.is_some();
     let mixes_rows = is_cut || query.distinct || query.grouping.is_some() || query.expansion.is_some();
     !mixes_rows
         && match &query.source {
-            _ if chance.query == Some(query.outline) => true,
-            Source::Select(inner) => hands_on(inner, chance),
-            Source::Stored(stored) => matches!(&stored.statement, Data::Select(inner) if hands_on(inner, chance)),
+            _ if outline == Some(query.outline) => true,
+            Source::Select(inner) => hands_on(inner, outline),
+            Source::Stored(stored) => matches!(&stored.statement, Data::Select(inner) if hands_on(inner, outline)),
             _ => false,
         }
 }

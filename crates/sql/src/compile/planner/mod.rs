@@ -37,7 +37,9 @@ use super::seek_order::{Following, Ordered, wanted_orders};
 use super::terms::conjunction;
 use crate::catalog::Table;
 use crate::error::Result;
-use crate::plan::{Chance, Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use};
+use crate::plan::{
+    Chance, ClockOrder, ClockUse, Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use,
+};
 use crate::sampling::Oracle;
 use crate::stack;
 
@@ -107,9 +109,23 @@ impl Compiler<'_> {
                 outer,
             });
         }
+        self.note_order_by_clock(select);
         stack::with_stack(|| self.plan_with_semi_joins(select, wanted))?;
         postpone_volatile_outputs(select);
         Ok(())
+    }
+
+    fn note_order_by_clock(&mut self, select: &Select) {
+        let keys = select.sort.iter().map(|key| &select.outputs[key.index]);
+        let is_given = |slot| slot < select.first_slot && self.column_at(slot).is_none();
+        let counts = select.limit.iter().chain(&select.offset);
+        // A function's LIMIT is often its argument, and hardly ever the time.
+        let uses = ClockUse::of(keys, Some(select), is_given).max(ClockUse::of(counts, Some(select), |_| false));
+        if let Some(outline) =
+            self.outlines.get(select.outline).filter(|it| uses != ClockUse::No && !it.tables.is_empty())
+        {
+            self.unit.clock_orders.insert(ClockOrder { query: select.outline, tables: outline.tables.clone(), uses });
+        }
     }
 
     fn plan_as_written(&mut self, select: &mut Select, wanted: f64) -> Result {
