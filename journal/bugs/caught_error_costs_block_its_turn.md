@@ -1,13 +1,13 @@
-# A caught error costs a block its turn
+# A caught error cost a block its turn
 
 **Found by** an independent attempt to break the turns of large blocks.
 
 **How it showed.** A block that catches `23505` under a savepoint lost twelve times, also at `d253b174`.
 
-**Cause.** By reading, `conclude` in `retries.rs` takes the caught error for the block's end, so the later `40001` leaves no hint.
+**Cause.** `Retries::conclude` took the caught error for the block's end, so the later `40001` left no hint. It did the same with a timeout or a refusal under a savepoint.
 
-**Fix.** None yet.
+**Fix.** Such a block now leaves its hint. An error would also have ended the rehearsal before the later statements, so the calls that failed are rehearsed last.
 
-**Cost.** None.
+**Cost.** Such blocks now take turns, which other writers of their rows wait for.
 
-**Test.** `tests/defects/sessions/caught_error_costs_block_its_turn.py`, which is expected to fail.
+**Test.** `tests/defects/sessions/caught_error_costs_block_its_turn.py`.

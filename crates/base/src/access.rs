@@ -119,6 +119,12 @@ pub trait Access {
         self.put(key, value)
     }
 
+    /// As [`Self::put`], for a row whose id another owner may have had. If it is new, it starts above all the deletions from its table
+    /// that this site knows of. It waits for none.
+    fn put_given(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        self.put(key, value)
+    }
+
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
 
     /// Follows a write of a `key` that stands for several spellings, with how its row spelt it before and after that write.
@@ -148,8 +154,8 @@ pub trait Access {
     }
 
     /// The uses of this site's request id `key` at sites that it does not answer for: one that is handing its rows over to it, and the
-    /// other writers of the groups whose rows the transaction has read so far.
-    fn uses_elsewhere(&mut self, _key: &[u8]) -> Result<Vec<(SiteId, Trace)>, Stop> {
+    /// other writers of the groups whose rows the transaction has read so far, in this run or `earlier` on a snapshot.
+    fn uses_elsewhere(&mut self, _key: &[u8], _earlier: &[Fragment]) -> Result<Vec<(SiteId, Trace)>, Stop> {
         Ok(Vec::new())
     }
 
@@ -259,6 +265,11 @@ pub trait Access {
     /// The number and position of the last change that [`Self::changes`] sees: zero and the least position if there is none. It is
     /// the same read. `None` if that cannot be told, because even later changes are gone.
     fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop>;
+
+    /// A bound on the stored versions that `fragment` has had, where the `length` of its feed is from [`Self::last_change`].
+    fn version_bound(&mut self, _fragment: Fragment, length: u64) -> u64 {
+        length
+    }
 
     /// True only if what it has read lacks no commit at or before `position`.
     fn has_reached(&self, _position: Position) -> bool {
@@ -428,6 +439,8 @@ pub struct RequestRecord {
     pub value: Bytes,
     /// How much of the value tells which request it is. The rest is the answers.
     pub header_bytes: usize,
+    /// A few digests that tell it from other requests, for a receipt that has no room for the header.
+    pub outline: Bytes,
 }
 
 /// See [`Access::trace_request`].
@@ -435,6 +448,8 @@ pub struct Trace {
     pub position: Position,
     /// The value of its [`RequestRecord`], only the header, or nothing.
     pub record: Bytes,
+    /// If the record is empty, this may be its [`RequestRecord::outline`].
+    pub outline: Bytes,
     pub fate: Fate,
 }
 

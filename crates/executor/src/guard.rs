@@ -237,6 +237,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.writable_at(&key)?.put_moved(key, value, version))
     }
 
+    fn put_given(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        in_storage(|| self.writable_at(&key)?.put_given(key, value))
+    }
+
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
         in_storage(|| self.writable_at(&key)?.delete(key))
     }
@@ -307,6 +311,10 @@ impl Access for Guard<'_> {
 
     fn is_schema_change_immediate(&self) -> bool {
         in_storage(|| self.inner.is_schema_change_immediate())
+    }
+
+    fn version_bound(&mut self, fragment: Fragment, length: u64) -> u64 {
+        in_storage(|| self.inner.version_bound(fragment, length))
     }
 
     fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop> {

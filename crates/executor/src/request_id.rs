@@ -73,6 +73,9 @@ pub struct RequestId {
     rollbacks_with_pings: Option<Digest>,
     #[n(17)]
     with_lookups: Option<WithDropped>,
+    /// For a program without calls: what the transaction has read of rows that other sites write.
+    #[n(18)]
+    copies_read: Option<Vec<Fragment>>,
 }
 
 /// The calls that a block has sent under savepoints, but that are not in its program: each timed out, was cancelled or refused, or came
@@ -315,6 +318,7 @@ impl RequestId {
             answered: 0,
             locks,
             read: None,
+            copies_read: None,
             is_whole: false,
             early_answers: EarlyAnswers::default(),
             rollbacks,
@@ -333,6 +337,10 @@ impl RequestId {
 
     pub fn whole_if(self, is_whole: bool) -> Self {
         Self { is_whole, ..self }
+    }
+
+    pub fn having_read(self, copies: BTreeSet<Fragment>) -> Self {
+        Self { copies_read: (!copies.is_empty()).then(|| Vec::from_iter(copies)), ..self }
     }
 
     pub fn after(self, early_answers: EarlyAnswers) -> Self {
@@ -429,14 +437,34 @@ impl RequestId {
         access: &mut dyn Access,
     ) -> Result<Option<Report>, Stop> {
         for key in self.keys(identity, access.placement().owner_of(access.site())) {
-            for (home, used) in access.uses_elsewhere(&key)? {
-                if used.record.is_empty() || !matches!(self.compare(&used, commits).end, End::RequestIdTaken(_)) {
+            for (home, used) in access.uses_elsewhere(&key, self.copies_read.as_deref().unwrap_or_default())? {
+                let is_other = match used.record.is_empty() {
+                    true => self.is_unlike(&used.outline, commits),
+                    false => matches!(self.compare(&used, commits).end, End::RequestIdTaken(_)),
+                };
+                if !is_other {
                     let error = errors::request_ran_elsewhere(access.placement().site_name(home), used.position);
                     return Ok(Some(Report::failed(error)));
                 }
             }
         }
         Ok(None)
+    }
+
+    /// For each form of its fingerprint, a digest of the first call and one of all.
+    fn outline(&self) -> impl Iterator<Item = [[u8; 8]; 2]> {
+        let sent = self.with_dropped.iter().chain(&self.with_lookups);
+        let sent = sent.flat_map(|it| [Some(&it.fingerprint), it.as_sent.as_ref(), it.across_types.as_ref()]);
+        let kept =
+            [Some(&self.fingerprint), self.as_sent.as_ref(), self.across_types.as_ref(), self.with_pings.as_ref()];
+        let short = |it: Digest| *it.first_chunk().expect("a digest has 16 bytes");
+        kept.into_iter().chain(sent).flatten().map(move |it| [digest(&it.0.first()), digest(it)].map(short))
+    }
+
+    /// Whether it is sure to be another request than the one with this `outline`. One that may go on is known only by its first call.
+    fn is_unlike(&self, outline: &[u8], commits: bool) -> bool {
+        let (digests, part) = (outline.as_chunks().0, usize::from(commits || self.is_whole));
+        !digests.is_empty() && !self.fingerprint.0.is_empty() && !self.outline().any(|it| digests.contains(&it[part]))
     }
 
     fn compare(&self, row: &Trace, commits: bool) -> Report {
@@ -539,7 +567,7 @@ impl RequestId {
         let cut = name_at.map_or(0..0, |place| place..place + name.len());
         let header = encode(&header);
         let value = [&header, &answers[..cut.start], &answers[cut.end..]].concat().into();
-        RequestRecord { key, value, header_bytes: header.len() }
+        RequestRecord { key, value, header_bytes: header.len(), outline: self.outline().flatten().flatten().collect() }
     }
 
     /// How much of its `record` counts towards a role's quota. A block did not ask for its short answers to be kept.
@@ -560,11 +588,16 @@ fn row_at(key: &[u8], access: &mut dyn Access) -> Result<Option<Trace>, Stop> {
     let Some(row) = access.get(key)? else { return Ok(None) };
     let provenance = encoding::decode_first::<Header>(&row.value).ok().and_then(|(header, _)| header.provenance);
     if provenance.as_ref().is_some_and(|it| it.doubt == Some(Doubt::ForGood)) {
-        return Ok(Some(Trace { position: row.position, record: row.value, fate: Fate::InDoubt }));
+        return Ok(Some(Trace {
+            position: row.position,
+            record: row.value,
+            outline: Bytes::new(),
+            fate: Fate::InDoubt,
+        }));
     }
     let restored = provenance.filter(|it| access.placement().owner_of(it.site) != Fragment::of(key).owner);
     let fate = restored.map_or(Ok(Fate::Kept), |it| access.fate_of_restored(key, &it))?;
-    Ok(Some(Trace { position: row.position, record: row.value, fate }))
+    Ok(Some(Trace { position: row.position, record: row.value, outline: Bytes::new(), fate }))
 }
 
 impl Fingerprint {

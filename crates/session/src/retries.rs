@@ -118,7 +118,14 @@ impl Retries {
 
     /// Learns from a `conclusion`. `is_write` says whether the transaction was sent to the leader.
     pub fn conclude(&mut self, conclusion: &mut Conclusion, is_write: bool, forecast: &Forecast, now: Moment) {
-        let Some(open) = self.open.take_if(|_| !matches!(conclusion, Conclusion::Open(..))) else { return };
+        let goes_on = matches!(conclusion, Conclusion::Open(..) | Conclusion::CallFailed(..));
+        let Some(open) = self.open.take_if(|_| !goes_on) else {
+            // It has gone on from a savepoint after a refusal or a timeout, which looked like its end.
+            if let (Conclusion::Failed(_, Cause::AnswerChanged { retry_hint, .. }), None) = (conclusion, &self.hint) {
+                self.hint = retry_hint.take().map(|hint| (hint, now));
+            }
+            return;
+        };
         let last_read = self.last_read.take();
         open.group_read.inspect(|&shape| forecast.note_block(shape, is_write));
         let hint = match conclusion {

@@ -228,6 +228,10 @@ impl Snapshot {
         !self.writes.is_empty()
     }
 
+    pub fn has_written(&self, key: &[u8]) -> bool {
+        self.writes.get(key).is_some()
+    }
+
     pub fn written_keys(&self) -> impl Iterator<Item = &Bytes> {
         self.writes.keys()
     }

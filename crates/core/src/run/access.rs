@@ -8,6 +8,7 @@ use tidemark_base::{
 };
 
 use super::memo::Scan;
+use super::numbering::Above;
 use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BETWEEN_CHECKS, units_to_read};
 use crate::Version;
 use crate::rules::Read;
@@ -119,16 +120,21 @@ impl Access for Run<'_> {
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
-        self.write(key, Some(value), None)
+        self.write(key, Some(value), None, Above::Fragment)
     }
 
     fn put_moved(&mut self, key: Bytes, value: Bytes, version: u64) -> Result<u64, Stop> {
         self.writes.has_moved_rows = true;
-        self.write(key, Some(value), Some(version))
+        self.write(key, Some(value), Some(version), Above::Fragment)
+    }
+
+    fn put_given(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        self.writes.has_moved_rows = true;
+        self.write(key, Some(value), None, Above::Table)
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
-        self.write(key, None, None).map(drop)
+        self.write(key, None, None, Above::Fragment).map(drop)
     }
 
     fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
@@ -151,14 +157,14 @@ impl Access for Run<'_> {
 
     fn trace_request(&mut self, key: &[u8]) -> Result<Option<Trace>, Stop> {
         let trace = self.trace(key)?;
-        if let Some(Trace { position, record, fate: Fate::Kept }) = &trace {
+        if let Some(Trace { position, record, fate: Fate::Kept, .. }) = &trace {
             self.note_first_try(key, *position, record)?;
         }
         Ok(trace)
     }
 
-    fn uses_elsewhere(&mut self, key: &[u8]) -> Result<Vec<(SiteId, Trace)>, Stop> {
-        self.find_uses_elsewhere(key)
+    fn uses_elsewhere(&mut self, key: &[u8], earlier: &[Fragment]) -> Result<Vec<(SiteId, Trace)>, Stop> {
+        self.find_uses_elsewhere(key, earlier)
     }
 
     fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {
@@ -271,6 +277,10 @@ impl Access for Run<'_> {
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         self.read_changes(fragment, after_seq, limit)
+    }
+
+    fn version_bound(&mut self, fragment: Fragment, length: u64) -> u64 {
+        self.bound_versions(fragment, length)
     }
 
     fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop> {

@@ -36,6 +36,7 @@ pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
+use self::numbering::Above;
 pub(crate) use self::numbering::{HEADROOM, Numbering, deletions_key, is_deletions_key};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, FirstTry, Packed, Ran};
@@ -305,7 +306,7 @@ impl<'a> Run<'a> {
     }
 
     /// `brought` is the version of a row that [has moved](tidemark_base::Access::put_moved) here.
-    fn write(&mut self, key: Bytes, value: Option<Bytes>, brought: Option<u64>) -> Result<u64, Stop> {
+    fn write(&mut self, key: Bytes, value: Option<Bytes>, brought: Option<u64>, above: Above) -> Result<u64, Stop> {
         let fragment = Fragment::of(&key);
         if !self.can_write {
             return Err(Stop::ReadOnly);
@@ -332,7 +333,7 @@ impl<'a> Run<'a> {
             self.deleted_from.push(fragment);
         }
         let number = before.map(|number| number + 1).max(brought).max(self.writes.kept_number(&key));
-        let number = number.unwrap_or_else(|| self.numbering.first_number(self.frontier, fragment));
+        let number = number.unwrap_or_else(|| self.first_number(&key, above));
         self.writes.insert(key, before, number, value);
         self.rows.is_bulk = self.writes.len() >= BULK_WRITES_MIN;
         let tuning = &self.view.context.tuning;

@@ -6,12 +6,15 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, LayoutId, Placement};
+use tidemark_base::{Direction, Fragment, LayoutId, Placement};
 
+use super::Run;
 use crate::site::Frontier;
 
 /// More than the deletions during one run are likely to add.
 pub(crate) const HEADROOM: u64 = 1 << 20;
+/// How far above the known deletions a row may have started: by that, and by another member's allowance for a lost one.
+const SKIPPED_MAX: u64 = 8 * HEADROOM;
 /// It sorts after the rows, so that few scans meet it. A row whose key began so would only wait more often.
 const DELETIONS: [u8; 32] = [u8::MAX; 32];
 
@@ -30,20 +33,64 @@ fn is_shown(fragment: Fragment) -> bool {
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Numbering(SmallVec<[(Fragment, u64); 2]>);
+pub(crate) struct Numbering(SmallVec<[(Fragment, Above, u64); 2]>);
+
+/// The deletions that a new row starts above.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Above {
+    Fragment,
+    /// See [`tidemark_base::Access::put_given`].
+    Table,
+}
+
+impl Above {
+    fn first_number(self, frontier: &Frontier, fragment: Fragment) -> u64 {
+        match self {
+            Self::Fragment => frontier.first_version_number(fragment),
+            Self::Table => frontier.highest_deleted_from(fragment.table) + 1,
+        }
+    }
+}
+
+impl Run<'_> {
+    /// For a new row, whose id this very transaction may have deleted at another owner.
+    pub(super) fn first_number(&mut self, key: &[u8], above: Above) -> u64 {
+        let fragment = Fragment::of(key);
+        let number = self.numbering.first_number(self.frontier, fragment, above);
+        if above == Above::Fragment {
+            return number;
+        }
+        let others = self.writes.fragments().filter(|it| it.table == fragment.table && *it != fragment);
+        let earlier = others.filter_map(|it| self.writes.kept_number(&it.key(&key[Fragment::BYTES..])));
+        earlier.fold(number, |number, earlier| number.max(earlier + 1))
+    }
+
+    /// See [`tidemark_base::Access::version_bound`]. Each step of a version is in the feed, but beside deletions new rows may have
+    /// skipped numbers. If the rows are too many to look at, that is assumed.
+    pub(super) fn bound_versions(&self, fragment: Fragment, length: u64) -> u64 {
+        let deleted = self.frontier.highest_deleted_from(fragment.table);
+        if deleted == 0 || length == 0 {
+            return length;
+        }
+        let (span, past) = (fragment.span(), length.max(self.frontier.first_version_number(fragment) - 1));
+        match self.rows.scan(&span, self.at, Direction::Forward, usize::MAX) {
+            Ok(page) if page.covered == span => page.versions.iter().map(|(_, it)| it.number).fold(past, u64::max),
+            _ => deleted + SKIPPED_MAX + length,
+        }
+    }
+}
 
 impl Numbering {
-    /// For a new row.
-    pub(super) fn first_number(&mut self, frontier: &Frontier, fragment: Fragment) -> u64 {
-        let number = frontier.first_version_number(fragment);
-        if is_shown(fragment) && !self.0.contains(&(fragment, number)) {
-            self.0.push((fragment, number));
+    fn first_number(&mut self, frontier: &Frontier, fragment: Fragment, above: Above) -> u64 {
+        let number = above.first_number(frontier, fragment);
+        if is_shown(fragment) && !self.0.contains(&(fragment, above, number)) {
+            self.0.push((fragment, above, number));
         }
         number
     }
 
     pub(super) fn has(&self, fragment: Fragment) -> bool {
-        self.0.iter().any(|&(it, _)| it == fragment)
+        self.0.iter().any(|&(it, ..)| it == fragment)
     }
 
     pub fn holds(&self, frontier: &Frontier) -> bool {
@@ -51,16 +98,20 @@ impl Numbering {
         if crate::Mistake::OverlookDeletions.is_planted() {
             return true;
         }
-        self.0.iter().all(|&(fragment, number)| number >= frontier.first_version_number(fragment))
+        self.0.iter().all(|&(fragment, above, number)| number >= above.first_number(frontier, fragment))
     }
 
     /// Adds those of `spoilt` that do not hold.
     pub fn add_overtaken(&mut self, spoilt: &Self, frontier: &Frontier) {
-        self.0.extend(spoilt.0.iter().copied().filter(|&(it, number)| number < frontier.first_version_number(it)));
+        self.0
+            .extend(spoilt.0.iter().copied().filter(|&(it, above, number)| number < above.first_number(frontier, it)));
     }
 
     /// Has the next run, whose own copy `frontier` is, start so high that further deletions do not spoil it too.
     pub fn leave_headroom(&self, frontier: &mut Frontier) {
-        self.0.iter().for_each(|&(fragment, _)| frontier.skip_version_numbers(fragment, HEADROOM));
+        let starts = self.0.iter().map(|&(it, above, _)| (it, above.first_number(frontier, it) + HEADROOM));
+        for (fragment, start) in Vec::from_iter(starts) {
+            frontier.skip_version_numbers(fragment, start.saturating_sub(frontier.first_version_number(fragment)));
+        }
     }
 }

@@ -39,12 +39,21 @@ pub(super) struct Receipt {
     /// All of the id's record, its header, or nothing.
     #[cbor(n(1), with = "adapter")]
     pub record: Bytes,
+    /// In place of a record: see [`RequestRecord::outline`].
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub outline: Option<Vec<u8>>,
+}
+
+impl Receipt {
+    pub fn trace(&self, position: Position, fate: Fate) -> Trace {
+        Trace { position, record: self.record.clone(), outline: self.outline.clone().unwrap_or_default().into(), fate }
+    }
 }
 
 /// Its key and value. It says only that the id was used, so an heir that lacks the id's own row is in doubt.
 pub(crate) fn receipt_for_restored(id_key: &[u8]) -> (Bytes, Bytes) {
     let key = Fragment::receipts((LayoutId::HOME, Fragment::of(id_key).owner)).receipt_key(id_key);
-    (key, encode(&Receipt { parts: BTreeSet::new(), record: Bytes::new() }))
+    (key, encode(&Receipt { parts: BTreeSet::new(), record: Bytes::new(), outline: None }))
 }
 
 impl Run<'_> {
@@ -90,7 +99,10 @@ impl Run<'_> {
     }
 
     /// For the writes so far, by rising key.
-    pub(super) fn receipts_for(&self, RequestRecord { key, value, header_bytes }: &RequestRecord) -> Vec<Write> {
+    pub(super) fn receipts_for(
+        &self,
+        RequestRecord { key, value, header_bytes, outline }: &RequestRecord,
+    ) -> Vec<Write> {
         let Some(Provenance { parts, .. }) = self.own_provenance() else { return Vec::new() };
         // Answers may show any of the site's rows, so they go only to a standby, which holds all of those.
         let private = Fragment::private(Fragment::of(key).owner);
@@ -103,7 +115,8 @@ impl Run<'_> {
         let restored = self.writes.within(Fragment::of(key));
         let mut receipts = BTreeMap::from_iter(restored.map(|(id_key, ..)| receipt_for_restored(id_key)));
         let mut leave = |place, length: usize| {
-            let receipt = Receipt { parts: parts.clone(), record: value.slice(..length) };
+            let outline = (length == 0).then(|| outline.to_vec());
+            let receipt = Receipt { parts: parts.clone(), record: value.slice(..length), outline };
             receipts.insert(Fragment::receipts(place).receipt_key(key), encode(&receipt));
         };
         let may_pass_heir_by = |part: (LayoutId, OwnerId)| {
@@ -159,7 +172,7 @@ impl Run<'_> {
         };
         let fate =
             receipt.parts.iter().map(fate_of).reduce(|one, other| if one == other { one } else { Fate::InDoubt });
-        Ok(Some(Trace { position, record: receipt.record.clone(), fate: fate.unwrap_or(Fate::Kept) }))
+        Ok(Some(receipt.trace(position, fate.unwrap_or(Fate::Kept))))
     }
 
     /// See [`Access::traceable_requests`].

@@ -30,7 +30,11 @@ impl Run<'_> {
     ///
     /// Neither needs the read rule. A receipt comes with its rows, so a run that has seen a write of the first try finds it. And no
     /// site is sent to an heir before that has all that was committed ahead of the fence.
-    pub(super) fn find_uses_elsewhere(&mut self, id_key: &[u8]) -> Result<Vec<(SiteId, Trace)>, Stop> {
+    pub(super) fn find_uses_elsewhere(
+        &mut self,
+        id_key: &[u8],
+        earlier: &[Fragment],
+    ) -> Result<Vec<(SiteId, Trace)>, Stop> {
         let (placement, frontier, site) = (self.rows.placement, self.frontier, self.site());
         let ids_of = |home: SiteId| Fragment::requests(placement.owner_of(home));
         let key_at = |home| ids_of(home).key(&id_key[Fragment::BYTES..]);
@@ -40,20 +44,21 @@ impl Run<'_> {
         for home in passing.filter(|&it| placement.receives(site, ids_of(it))) {
             self.spend(GET_UNITS)?;
             let version = self.rows.get(&key_at(home), Position::MAX).map_err(|error| self.fail(error))?;
-            uses.extend(version.and_then(|it| Some((home, it.position, it.value?))));
+            let trace = |position, record| Trace { position, record, outline: Default::default(), fate: Fate::Kept };
+            uses.extend(version.and_then(|it| Some((home, trace(it.position, it.value?)))));
         }
         let is_shared = |it: &Fragment| it.table.layout >= LayoutId::PRIVATE && placement.authors(it.owner).len() > 1;
-        let shared = BTreeSet::from_iter(self.reads.fragments().filter(is_shared).map(|it| it.owner));
+        let earlier = earlier.iter().copied().filter(|&it| self.view.context.holding(it).is_some());
+        let shared = BTreeSet::from_iter(self.reads.fragments().chain(earlier).filter(is_shared).map(|it| it.owner));
         for owner in shared.into_iter().filter(|&it| placement.writers(it).contains(&site)) {
             for home in placement.authors(owner).iter().copied().filter(is_foreign) {
                 for receipts in frontier.receipts_from(home).filter(|it| it.placed_as().1 == owner) {
-                    uses.extend(self.receipt_in(receipts, &key_at(home))?.map(|(at, it)| (home, at, it.record)));
+                    uses.extend(
+                        self.receipt_in(receipts, &key_at(home))?.map(|(at, it)| (home, it.trace(at, Fate::Kept))),
+                    );
                 }
             }
         }
-        Ok(uses
-            .into_iter()
-            .map(|(home, position, record)| (home, Trace { position, record, fate: Fate::Kept }))
-            .collect())
+        Ok(uses)
     }
 }

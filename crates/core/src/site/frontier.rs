@@ -187,6 +187,12 @@ impl Frontier {
         self.deleted.get(&fragment).unwrap_or(&0) + 1
     }
 
+    /// The highest `_version` that a deletion from any owner's rows has had, or zero.
+    pub fn highest_deleted_from(&self, table: TableId) -> u64 {
+        let [first, last] = [0, u16::MAX].map(|it| Fragment { table, owner: OwnerId(it) });
+        self.deleted.range(first..=last).map(|(_, &number)| number).max().unwrap_or(0)
+    }
+
     pub fn skip_version_numbers(&mut self, fragment: Fragment, count: u64) {
         *Arc::make_mut(&mut self.deleted).entry(fragment).or_default() += count;
     }

@@ -602,7 +602,8 @@ impl<H: Host> Session<H> {
                 (Some(results), None)
             }
             Conclusion::RolledBack(results) => (Some(results), None),
-            Conclusion::CallFailed(transaction, results, cause) => {
+            Conclusion::CallFailed(mut transaction, results, cause) => {
+                transaction.await_client(self.host().now());
                 self.block.transaction = Some(transaction);
                 (Some(results), Some(self.runner.explain(&cause)))
             }

@@ -25,8 +25,8 @@ pub struct Interactive {
     must_replay: bool,
     /// Its latest run began with the first call.
     pub has_just_replayed: bool,
-    /// Some run was too long for the session's own thread, so a replay would be too.
-    pub is_long: bool,
+    /// Set if some run was too long for the session's own thread, as a replay then is too: how many calls had been answered before.
+    pub long_from: Option<usize>,
     /// How often it has dropped its writes for their size.
     drops: u8,
     /// It has written or used FOR UPDATE.
@@ -70,7 +70,7 @@ impl Interactive {
             },
             must_replay: true,
             has_just_replayed: false,
-            is_long: false,
+            long_from: None,
             drops: 0,
             has_written: false,
             queued_rows: Vec::new(),
@@ -129,10 +129,19 @@ impl Interactive {
         self.snapshot.footprint()
     }
 
-    /// The rows that it has queued for or written, each once.
-    pub fn wanted_rows(&self) -> impl Iterator<Item = &Bytes> {
-        let asked_for = || self.queued_rows.iter().chain(&self.deferred_rows);
-        asked_for().chain(self.snapshot.written_keys().filter(move |key| !asked_for().any(|other| other == *key)))
+    /// Whether it has queued for the row, or written it.
+    pub fn wants(&self, key: &Bytes) -> bool {
+        self.queued_rows.contains(key) || self.deferred_rows.contains(key) || self.snapshot.has_written(key)
+    }
+
+    /// The rows that it has queued for, and those that it has both shown to its client and written.
+    pub fn rows_relied_on(&self) -> impl Iterator<Item = &Bytes> {
+        let shown = self.reads.iter().filter(|it| it.are_shown).flat_map(|it| &it.rows).map(|read| &read.key);
+        self.queued_rows.iter().chain(&self.deferred_rows).chain(shown.filter(|key| self.snapshot.has_written(key)))
+    }
+
+    pub fn written_rows(&self) -> impl Iterator<Item = &Bytes> {
+        self.snapshot.written_keys()
     }
 
     /// How it has used `rows`, which it wanted, if it has lost after `answered` calls, most likely for the `culprit`.
@@ -194,7 +203,9 @@ impl Interactive {
                 Step::Replay => continue,
                 Step::Wait(refusal, awaited) => Progress::Wait(refusal, awaited),
                 Step::Refused(refusal) => {
-                    self.is_long |= refusal == Refusal::Stopped(Stop::OutOfTime);
+                    if refusal == Refusal::Stopped(Stop::OutOfTime) {
+                        self.long_from.get_or_insert(calls.answered);
+                    }
                     attempt.refused(pool, refusal)
                 }
             };

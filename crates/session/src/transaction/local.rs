@@ -132,8 +132,8 @@ impl Transaction {
     ) -> Progress<LocalResult> {
         let writes = self.has_written() || self.possible_writes().any(|statement| statement.is_write());
         let pool = if writes && rights.may_write() { Workload::Write } else { Workload::Read };
-        let is_long =
-            self.unanswered_bytes > INLINE_BYTES_MAX || self.interactive.as_ref().is_some_and(|it| it.is_long);
+        let is_long = self.unanswered_bytes > INLINE_BYTES_MAX
+            || self.interactive.as_ref().is_some_and(|it| it.long_from.is_some());
         let is_on_wrong_thread = match attempt.pool {
             None => is_long,
             Some(current) => current == Workload::Write && pool == Workload::Read,

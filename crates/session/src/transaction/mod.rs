@@ -39,9 +39,10 @@ mod states;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position, Workload};
+use bytes::Bytes;
+use tidemark_base::{Fragment, Moment, Position, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest};
-use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Program, Read, Statement, errors};
+use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Input, Program, Read, Statement, errors};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
@@ -103,6 +104,8 @@ pub struct Transaction {
     unanswered_bytes: usize,
     /// The calls that are DDL, by index. Later statements must be described as if those had run.
     schema_changes: Vec<usize>,
+    /// Those that have failed under a savepoint, and must do so again.
+    failed_calls: Vec<usize>,
     demands: Demands,
     /// Set once it has run on a snapshot.
     interactive: Option<Box<Interactive>>,
@@ -110,8 +113,9 @@ pub struct Transaction {
     pub known: Option<Arc<Known>>,
     /// How it avoids the fate of an earlier try. It is set before its first run.
     pub remedy: Option<Remedy>,
-    /// How it asked for a lease, if the leader refused. Its retry asks again, even if this try fails before its first write.
-    refused_lease: Option<Arc<Rehearsal>>,
+    /// How it asked for a lease, if the leader refused or it has gone on as a [spare](Self::update_spare). Its retry asks again,
+    /// even if this try fails before its first write.
+    earlier_rehearsal: Option<Arc<Rehearsal>>,
     /// For what it has written to its snapshot, and for its early answers.
     memory: Reservation,
 }
@@ -183,6 +187,7 @@ impl Transaction {
             answered: 0,
             unanswered_bytes: 0,
             schema_changes: Vec::new(),
+            failed_calls: Vec::new(),
             demands: Demands {
                 read,
                 exactly_at,
@@ -194,7 +199,7 @@ impl Transaction {
             interactive: None,
             known: None,
             remedy: None,
-            refused_lease: None,
+            earlier_rehearsal: None,
             memory,
         }
     }
@@ -384,6 +389,12 @@ impl Transaction {
         self.interactive.as_ref().is_some_and(|interactive| interactive.has_written)
     }
 
+    /// The other sites' and groups' rows that it has read on a snapshot.
+    fn copies_relied_on(&self) -> impl Iterator<Item = Fragment> {
+        let latest = self.interactive.iter().flat_map(|it| it.copies_read().iter());
+        self.confirmed_reads.iter().chain(latest).map(|(fragment, _)| fragment)
+    }
+
     fn is_read_only(&self) -> bool {
         self.program.calls.iter().all(|call| call.read_only)
     }
@@ -465,21 +476,17 @@ impl Transaction {
     fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
-        let has_asked_for_lease = self.leased_retry().is_some() || self.refused_lease.is_some();
+        let has_asked_for_lease = self.leased_retry().is_some() || self.earlier_rehearsal.is_some();
         let retry_hint = if only_reads && !has_asked_for_lease {
             let program = std::mem::replace(&mut self.program, Program::empty());
             RetryHint::for_read(program, self.answered).filter(|_| self.unanswered_bytes <= INLINE_BYTES_MAX)
         } else if self.client_time > LEASED_CLIENT_TIME_MAX {
             None
         } else {
-            let wanted = self.interactive.iter().flat_map(|it| it.wanted_rows());
-            let rows: Vec<_> = wanted.take(QUEUED_ROWS_MAX).cloned().collect();
+            let rows = self.rows_for_retry(row.as_ref(), reads);
             let uses = self.interactive.as_ref().map(|it| it.uses_of(&rows, self.answered, row.as_ref()));
             let rows = (rows, uses.unwrap_or_default());
-            let earlier = match &self.remedy {
-                Some(Remedy::LeaseForLastTry(rehearsal)) => Some(&**rehearsal),
-                _ => self.leased_retry().or(self.refused_lease.as_deref()),
-            };
+            let earlier = self.rehearsal().map(Arc::as_ref);
             let remedy = if self.is_short() || earlier.is_some() { Remedy::Lease } else { Remedy::LeaseForLastTry };
             self.program.calls.first().filter(|_| self.schema_changes.is_empty()).map(|first| {
                 let rehearsal = Rehearsal::new(self.cheap_calls(), rows, self.client_time, earlier);
@@ -487,6 +494,34 @@ impl Transaction {
             })
         };
         Cause::AnswerChanged { call, row, retry_hint }
+    }
+
+    /// The rows that its retry queues for, if a replay that read `reads` has lost, most likely for the `culprit`. There may be too
+    /// many, so the likeliest to make it lose come first. Where a rehearsal lacks some calls, it may not show a row that has changed.
+    fn rows_for_retry(&self, culprit: Option<&Bytes>, reads: &[Read]) -> Vec<Bytes> {
+        let Some(interactive) = &self.interactive else { return Vec::new() };
+        let is_newer = |read: &&Read| read.written > self.position() && read.written != Some(Position::MAX);
+        let changed = culprit.into_iter().chain(reads.iter().filter(is_newer).map(|read| &read.key));
+        let is_short = self.is_short();
+        let changed = changed.filter(|key| !is_short || interactive.wants(key)).take(QUEUED_ROWS_MAX / 4);
+        let earlier = self.rehearsal().filter(|_| !is_short).into_iter().flat_map(|it| &it.rows);
+        let mut rows = Vec::new();
+        for key in changed.chain(interactive.rows_relied_on()).chain(earlier).chain(interactive.written_rows()) {
+            if rows.len() == QUEUED_ROWS_MAX {
+                break;
+            } else if !rows.contains(key) {
+                rows.push(key.clone());
+            }
+        }
+        rows
+    }
+
+    /// What the try before it has left, if that lost after it had written.
+    fn rehearsal(&self) -> Option<&Arc<Rehearsal>> {
+        match &self.remedy {
+            Some(Remedy::Lease(it) | Remedy::LeaseForLastTry(it)) if !self.is_read_only() => Some(it),
+            _ => self.earlier_rehearsal.as_ref(),
+        }
     }
 
     /// If it retries a block that wrote, and so asks for a lease before it reads: how it asks.
@@ -502,23 +537,30 @@ impl Transaction {
 
     /// As many of its calls as are little work for the leader, in a program that has no effect.
     fn cheap_calls(&self) -> Program {
-        let is_long = self.interactive.as_ref().is_some_and(|interactive| interactive.is_long);
+        let long_from = self.interactive.as_ref().and_then(|it| it.long_from).unwrap_or(usize::MAX);
         let mut room = INLINE_BYTES_MAX;
-        let fits = |call: &&Call| !is_long && room.checked_sub(call.bytes()).inspect(|&left| room = left).is_some();
+        let fits = |(_, call): &(_, &Call)| room.checked_sub(call.bytes()).inspect(|&left| room = left).is_some();
         // A ROLLBACK TO counts the calls that it undoes.
         let has_all = self.is_short();
-        let calls = self.program.calls.iter().filter(fits).map(|call| Call {
-            seen: None,
-            won: None,
-            nesting: call.nesting.filter(|_| has_all),
-            ..call.clone()
-        });
-        self.program.with_calls(calls.collect())
+        let (mut calls, mut failed) = (Vec::new(), Vec::new());
+        for (index, call) in self.program.calls.iter().take(long_from).enumerate().filter(fits) {
+            let nesting = call.nesting.filter(|_| has_all);
+            let call = Call { seen: None, won: None, nesting, ..call.clone() };
+            // An error ends a rehearsal, so such a call goes last.
+            if self.failed_calls.binary_search(&index).is_ok() {
+                calls.push(Call { nesting, ..Call::new(Statement::plain("SELECT 1"), Input::Parameters(Vec::new())) });
+                failed.push(Call { nesting: None, ..call });
+            } else {
+                calls.push(call);
+            }
+        }
+        calls.append(&mut failed);
+        self.program.with_calls(calls)
     }
 
     /// Whether it costs little to run all its calls once more.
     fn is_short(&self) -> bool {
-        self.interactive.as_ref().is_none_or(|interactive| !interactive.is_long)
+        self.interactive.as_ref().is_none_or(|interactive| interactive.long_from.is_none())
             && self.program.calls.iter().map(Call::bytes).sum::<usize>() <= INLINE_BYTES_MAX
             && self.schema_changes.is_empty()
     }

@@ -60,6 +60,8 @@ impl Transaction {
         let first_new = spare.call_count();
         spare.program.calls.extend_from_slice(&self.program.calls[first_new..self.answered]);
         spare.schema_changes = self.schema_changes.iter().copied().filter(|&index| index < self.answered).collect();
+        spare.failed_calls.clone_from(&self.failed_calls);
+        spare.earlier_rehearsal = self.rehearsal().cloned();
         spare.request_id.clone_from(&self.request_id);
         spare.dropped_calls.clone_from(&self.dropped_calls);
         if self.has_request_id() {
@@ -70,6 +72,8 @@ impl Transaction {
             (self.is_repeating, self.calls_before_block.min(self.answered));
         (spare.answered, spare.demands.read) = (self.answered, self.demands.read);
         (spare.has_seen_present, spare.has_unchecked_error) = (self.has_seen_present, self.has_unchecked_error);
+        spare.demands.awaits_standby |= self.demands.awaits_standby;
+        spare.demands.may_hold_writes |= self.demands.may_hold_writes;
         spare.confirmed_reads.clone_from(&self.confirmed_reads);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));
         spare
@@ -98,6 +102,7 @@ impl Transaction {
         self.note_answered(answers);
         if let Some(call) = failed_call {
             let nesting = Some(Nesting { calls_undone: 1 });
+            self.failed_calls.push(failed);
             self.program.calls.push(Call { seen: Some(error_digest(error)), nesting, ..call });
             self.answered += 1;
         }

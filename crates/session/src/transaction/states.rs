@@ -377,7 +377,7 @@ impl Queueing {
             (None, Some(run)) => return self.execution.conclude(run),
             (None, None) => {
                 if let Some(Remedy::Lease(rehearsal)) = transaction.remedy.take() {
-                    transaction.refused_lease = Some(rehearsal);
+                    transaction.earlier_rehearsal = Some(rehearsal);
                 }
             }
         }
@@ -588,6 +588,7 @@ impl Execution {
         // A reader has no effects to repeat, and may not fill the disk with ids.
         let is_due = rights.may_write() && (commits || self.transaction.request_id_checked_for < position);
         let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.proceed(run) };
+        let request_id = request_id.having_read(self.transaction.copies_relied_on().filter(|_| commits).collect());
         self.transaction.request_id_checked_for = position;
         let answers = &run.report.answers;
         let mut program = self.transaction.program.with_calls(Vec::new());

@@ -3,7 +3,7 @@
 //! The table keeps its name and its columns' places, so all that refers to it stays right. Its rows get a new id, and every site
 //! reclaims the old ones by itself.
 
-use tidemark_base::{Fragment, LayoutId, TableId};
+use tidemark_base::{Fragment, LayoutId, Lineage, TableId};
 
 use super::{Statement, index, proof, sequence};
 use crate::catalog::{Catalog, Table, own_name, quoted, written_name};
@@ -129,7 +129,7 @@ fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) 
 
 /// New storage counts its changes and versions from 1, so `new` adds to them what the old one had reached.
 ///
-/// Each step of a `_version` is a change in its owner's feed, so no key has got further above its owner's floor than that feed is long.
+/// Each step of a `_version` is a change in its owner's feed, so the feed's length bounds how far a key has got from where it started.
 /// A row that can change its owner may have taken its steps in all the feeds.
 /// The change of storage takes one number itself. A reader that has seen all the others then asks for one that is gone, and learns of it.
 fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Result {
@@ -147,7 +147,10 @@ fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Re
             new.feed_bases.retain(|(other, _)| *other != owner);
             new.feed_bases.push((owner, old.feed_base(owner) + length + 1));
         }
-        reached = floor + length + if old.has_owner_outside_key() { reached } else { 0 };
+        let highest = catalog.access.version_bound(fragment, length);
+        // A row that has come from a lower floor is up to a step above this one.
+        let jump = if floor > 0 && length > 0 && old.has_owner_outside_key() { Lineage::VERSION_STEP } else { 0 };
+        reached = floor + jump + highest + if old.has_owner_outside_key() { reached } else { 0 };
         if reached > 0 {
             new.version_base = new.version_base.max(old.version_base + reached + 1);
         }

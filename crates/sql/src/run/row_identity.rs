@@ -5,7 +5,7 @@
 //! changes its id, and one that takes over a key within a transaction takes over its id. With the owner outside the primary key, a
 //! row that changes its owner takes its version along.
 
-use tidemark_base::{Format, Fragment, Position, Span};
+use tidemark_base::{Format, Fragment, Lineage, Position, Span};
 use tidemark_value::Value;
 
 use super::Machine;
@@ -53,8 +53,10 @@ impl Machine<'_> {
         Ok(true)
     }
 
-    /// The stored version of a row that is about to move from `old_key` to `key`, if it keeps its primary key. None, too, if the
-    /// new owner's floor alone puts it higher.
+    /// The stored version of a row that is about to move from `old_key` to `key`, if it keeps its primary key.
+    ///
+    /// If the new owner's floor is higher, the version jumps. A later loss may undo the move, and raise the old row by whole steps.
+    /// So it jumps to halfway between two versions that this could give.
     pub fn version_after_move(&mut self, write: &Write, old_key: &[u8], key: &[u8]) -> Result<Option<u64>> {
         if !write.table.has_owner_outside_key()
             || old_key[Fragment::BYTES..] != key[Fragment::BYTES..]
@@ -65,6 +67,7 @@ impl Machine<'_> {
         let Some(old) = self.access.get(old_key)? else { return Ok(None) };
         let [old_offset, offset] = [old_key, key].map(|key| write.table.version_offset(key, self.access.placement()));
         let shown = old_offset + old.version + u64::from(old.position != Position::MAX);
-        Ok((shown > offset).then(|| shown - offset))
+        let between = (shown - write.table.version_base + Lineage::VERSION_STEP / 2) % Lineage::VERSION_STEP;
+        Ok(Some(if shown > offset { shown - offset } else { between.max(1) }))
     }
 }

@@ -18,7 +18,8 @@
 //!
 //! The COMMIT of a retry that has a [lease](super::leases) gets the site at once. The lease keeps its rows unchanged only at the
 //! site's next position, and an optimistic run would read the newer versions that other sites go on sending. That time is made up
-//! to the others afterwards, and the next long retry waits for its lease until it has been.
+//! to the others afterwards, and the next long retry waits for its lease until it has been. If it holds up many writes, it gives the
+//! site back and runs optimistically after all: it has met no conflict yet, so it may not need the site.
 //!
 //! A run stops at its deadline only between steps, and one step, such as a sort, can take seconds. So the leader does not
 //! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
@@ -122,6 +123,8 @@ struct Long {
     has_failed_alone: bool,
     /// Whether its latest run was given the site for the sake of a lease.
     has_gone_first: bool,
+    /// Whether such a run has had to give the site back. It then does not go first again.
+    has_given_way: bool,
     /// How long all its runs have taken.
     time_spent: Duration,
     /// Whether any of them took longer than [`BRIEF_RUN_MAX`].
@@ -272,6 +275,17 @@ impl LongRuns {
         std::mem::take(&mut self.has_released_keys)
     }
 
+    /// Takes the site from the transaction, if it has that only for the sake of a lease. Its run is then void.
+    pub fn give_way(&mut self, id: TransactionId) -> bool {
+        let Some(long) = self.transactions.get_mut(&id).filter(|it| it.has_gone_first && self.alone == Some(id)) else {
+            return false;
+        };
+        std::mem::take(&mut long.is_cancelled).store(true, Ordering::Relaxed);
+        (long.has_given_way, long.stage, long.rerun) = (true, Stage::New, Rerun::NotDue);
+        (self.alone, self.alone_staging) = (None, None);
+        true
+    }
+
     /// The holder is about to be refused for holding up too many writes.
     pub fn note_yield(&mut self, now: Moment) {
         self.wary_until = now + WARY_FOR;
@@ -406,7 +420,8 @@ impl LongRuns {
         // The rest after a turn is longer than this only if that turn was prolonged, by its staging or by a fault.
         let is_site_far_off = self.alone_from.since(now) > 4 * tuning.limits.exclusive_time_max;
         let does_without_site = may_try_on && (is_site_far_off || long.has_failed_alone);
-        let goes_first = transaction.retry_lease_asked_at.is_some() && !is_site_far_off && !long.has_failed_alone;
+        let may_go_first = !is_site_far_off && !long.has_failed_alone && !long.has_given_way;
+        let goes_first = transaction.retry_lease_asked_at.is_some() && may_go_first;
         let is_alone = goes_first
             || holds_keys
             || matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
@@ -546,6 +561,10 @@ impl LongRuns {
         }
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
+        if long.has_gone_first && long.has_given_way {
+            transaction.extend_deadline(took);
+            return None;
+        }
         let has_passed = long.memory.precedence == Precedence::Passes;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory)
             || has_passed

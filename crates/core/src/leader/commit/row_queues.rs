@@ -17,6 +17,7 @@
 //! - If a crowded row is first shown to its client by a later statement, that row is *deferred*. The retry gets a lease on all else,
 //!   *approaches* the row beside a few others, and asks again when it has come to that statement.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -211,9 +212,12 @@ impl RowQueues {
 
     fn keep_queueable(&self, keys: &mut Vec<Bytes>) {
         let is_writable = |key: &Bytes| self.context.holding(Fragment::of(key)).is_some_and(|it| it.is_writable());
-        keys.retain(|key| key.len() >= Fragment::BYTES && is_writable(key));
-        keys.sort();
-        keys.dedup();
-        keys.truncate(ROWS_MAX);
+        let mut kept = BTreeSet::new();
+        for key in keys.drain(..).filter(|key| key.len() >= Fragment::BYTES && is_writable(key)) {
+            if kept.len() < ROWS_MAX {
+                kept.insert(key);
+            }
+        }
+        keys.extend(kept);
     }
 }
