@@ -24,7 +24,12 @@ CLUSTER = """[sites]\nS = 1\nP = 1\nX = 1\n[links]\nS = { P = 20, X = 20 }\nP = 
 
 
 def lease(n):
-    return "BEGIN", f"SET LOCAL tidemark.request_id = 'lease-{n}'", f"UPDATE pool SET free = free - 1 WHERE port = 'G' AND n = {n} AND free > 0", "COMMIT"
+    return (
+        "BEGIN",
+        f"SET LOCAL tidemark.request_id = 'lease-{n}'",
+        f"UPDATE pool SET free = free - 1 WHERE port = 'G' AND n = {n} AND free > 0",
+        "COMMIT",
+    )
 
 
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
@@ -42,4 +47,7 @@ with cluster(CLUSTER, "--memory", "256") as (folder, sites):
         later = sql(connect(sites["S"]), "; ".join(lease(1)))
     except psycopg2.Error as error:
         later = error.diag.message_detail
-    verdict(seen == [0, -1] or later != first, f"the repeat's UPDATE and COMMIT gave {seen}; the lease is at {first}, and the heir says {later}")
+    verdict(
+        seen == [0, -1] or later != first,
+        f"the repeat's UPDATE and COMMIT gave {seen}; the lease is at {first}, and the heir says {later}",
+    )

@@ -23,7 +23,9 @@ def commit(site, n, failing, *more):
     return [attempt(connection, it) for it in (*start, "SAVEPOINT a", failing, "ROLLBACK TO a", *more, "COMMIT")][-1]
 
 
-with cluster('[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n[standby]\nA = "B"\n', "--memory", "256") as (folder, sites):
+with cluster(
+    '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n[standby]\nA = "B"\n', "--memory", "256"
+) as (folder, sites):
     a = sites["A"]
     patiently(a, "CREATE TABLE sales (port text, n int, PRIMARY KEY (port, n))")
     calm_control, calm = commit(a, 1, ERROR), commit(a, 2, TIMEOUT)
@@ -33,4 +35,7 @@ with cluster('[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB =
     fault(folder, "kill", "A"), fault(folder, "heal"), take_over(folder, "A", "B")
     kept = patiently(sites["B"], "SELECT n FROM sales WHERE port = 'A'")
     is_lost = answer == -1 and (4,) not in kept
-    verdict(is_lost or calm != -1, f"sale 4 was acknowledged: {answer == -1}, and the heir has {kept}; with no fault and no reset, COMMIT gives {calm}")
+    verdict(
+        is_lost or calm != -1,
+        f"sale 4 was acknowledged: {answer == -1}, and the heir has {kept}; with no fault and no reset, COMMIT gives {calm}",
+    )
