@@ -85,5 +85,5 @@ Of 4800 new seeds of ten kinds, three failed. Each costs only time, and none is 
 | seed | what is known |
 | --- | --- |
 | `--carry` 970001908 | A plain read of a copy that was 13 s behind was made to wait. A reseed had brought prepared rows from within the tick of the copy's kept snapshot, and so just before it. The next reseed moved the gap's start back to them, where no snapshot is kept. The refusal is safe, and ends when the copy catches up. A first guess, that the holder keeps prepared rows which do not concern it, was wrong: the writer leaves those out. Why the holder had not heard of them before was not found. |
-| `--mixed --unique` 970002298 | A block that reads one row and then locks another lost twice at its FOR UPDATE. Its third COMMIT waited for the clock, which ended its lease. By the code, `Currency` takes each row that a lease queues for as written, and so asks less of the lease than of the COMMIT. 960013735 looks the same. |
+| `--mixed --unique` 970002298 | A block that reads one row and then locks another lost twice at its FOR UPDATE. Its third COMMIT waited for the clock, which ended its lease. By the code, `Currency` takes each row that a lease queues for as written, and so asks less of the lease than of the COMMIT. 960013735 looks the same. That takes a group's row of a late table, which the COMMIT does not write, and a clock that trails. A script with such a row on a calm cluster kept its lease, and neither seed fails at `6da57b33`. So judging such a row both as written and as only read is untried. |
 | `--carry` 970004534 | The same block. Its third COMMIT had to wait for a fence's grants, and then for the clock. |

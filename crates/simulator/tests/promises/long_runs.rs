@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::Position;
-use tidemark_core::{Freshness, Outcome, Refusal};
+use tidemark_core::{Freshness, LockerId, Outcome, Queueing, Refusal};
 use tidemark_simulator::{Fault, Op, Place, Simulation, Terms, Violation};
 
 use crate::cluster::{LOW, Script, TOP, Words, keys, members, millis, mix, start, start_with};
@@ -247,6 +247,29 @@ fn a_long_write_that_would_hold_up_many_is_refused_and_the_next_is_not_even_trie
         cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_long_last_try_that_holds_up_many_commits_without_the_site() -> Script {
+    let mut cluster = start()?;
+    let (notes, leader) = (cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
+    let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
+    let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+    let join = cluster.submit_with(leader, vec![Op::Get(notes, 1)], terms)?;
+    cluster.await_outcome(join)?;
+    let ops = vec![Op::Get(notes, 1), Op::Compute(50_000), Op::Stall(millis(120)), Op::put(notes, 1)];
+    let terms = Terms { queueing: Some(Queueing::Leave(LockerId(1))), yields: true, ..Terms::default() };
+    let (long, mut writes) = (cluster.submit_with(leader, ops, terms)?, Vec::new());
+    while cluster.outcome(long).is_none() {
+        writes.push((cluster.now(), cluster.submit(leader, vec![Op::put(notes, 2)])?));
+        cluster.run_for(millis(1))?;
+    }
+    assert!(matches!(cluster.outcome(long), Some(Outcome::Finished(_))));
+    for (began, id) in writes {
+        assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
+        assert!(cluster.ended_at(id).unwrap() - began < millis(70));
+    }
+    cluster.finish().map(drop)
 }
 
 #[test]
