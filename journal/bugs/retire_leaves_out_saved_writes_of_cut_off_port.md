@@ -26,11 +26,9 @@ the reading begins at one from before the cut.
 a cut need only be a lower bound. So a copy that was being reseeded (`half_reseeded_copy_keeps_out_saved_writes.py`) or filled (not tried) is continued too. One risk comes with that, by reading: a fill brings no deletions, so if the backup had
 stalled before a handover began, a row that was deleted in between can come back among the incomplete rows.
 
-**Left:** these are kept as they are, and called incomplete.
+[A third loss](third_loss_keeps_out_groups_saved_writes.md) and [a dropped copy that its stream had outrun](outrun_dropped_copy_keeps_out_saved_writes.md) were mended last.
 
-- A fork. The backup has one of the two histories, and nothing says which.
-- A dropped copy to which the port had stopped sending. Its end is known as a record's number, and the backup has only positions. Replaying everything could undo deletions that the backup lacks.
-- A group that has lost two writers, [and then a holder](third_loss_keeps_out_groups_saved_writes.md) after its gathering was undone.
+**Left:** a copy beside [a fork](forked_copies_keep_out_saved_writes.md) is kept as it is, and called incomplete.
 
 If the first run had no `--backup`, whole copies are open already. [Rows of over 32 MiB](wide_last_write_stops_retire.md) and [deletions within a gap](pruned_backup_drops_last_deletions.md) came later.
 

@@ -13,6 +13,6 @@ If no gathering had begun, its own stand. Trusting them always would let request
 
 **Cost:** an optional field in a loss, which only format 11 has. A deletion that only the surviving holder had, and that was never saved, can be undone, as the gathering would have done.
 
-**Left:** if the last change before that removal was an undoing, nothing says what had been spread, and the copy is kept as it is.
+After an undone gathering nothing would say what had been spread, so that copy is not continued. No command undoes one.
 
 **Test:** `third_loss_keeps_out_groups_saved_writes.py`, and `third_loss_after_copy_was_taken_back.py`, in which the copy has been replaced.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::{Loss, Placement, PlacementSpec};
+use super::{Loss, Placement, PlacementSpec, StreamEnd};
 use crate::{LayoutId, OwnerId, Position, SiteId};
 
 /// By lane: the last update that a survivor has had of a stream, where the format in force tells that.
@@ -120,11 +120,15 @@ impl Loss {
         self.cuts()?.get(&key).filter(|cut| !cut.is_torn && self.follows_stream(key)).map(|cut| cut.through)
     }
 
+    /// The end at the holder of the kept copy, if that was being dropped, and later records may have left it out.
+    pub fn end_beyond_dropped(&self, key: (LayoutId, OwnerId)) -> Option<&StreamEnd> {
+        let end = self.ends.as_ref()?.get(&self.source(key)?)?;
+        (self.leftovers.contains_key(&key) && end.record_of_dropped != end.record).then_some(end)
+    }
+
     fn follows_stream(&self, key: (LayoutId, OwnerId)) -> bool {
-        let end = self.source(key).and_then(|source| self.ends.as_ref()?.get(&source));
-        let has_every_record =
-            !self.leftovers.contains_key(&key) || end.is_some_and(|it| it.record_of_dropped == it.record);
-        has_every_record && self.fork_beside(key).is_none()
+        self.end_beyond_dropped(key).is_none_or(|end| end.last_updates_of_dropped.0.is_some())
+            && self.fork_beside(key).is_none()
     }
 
     /// Once the ends are agreed.
@@ -133,7 +137,9 @@ impl Loss {
         let cut = |key| {
             let end = self.source(key).and_then(|source| ends.get(&source));
             let is_torn = end.is_some_and(|end| !end.is_clean);
-            let through = match end.and_then(|end| end.last_updates.0).filter(|_| self.follows_stream(key)) {
+            let of_dropped = self.end_beyond_dropped(key).and_then(|end| end.last_updates_of_dropped.0);
+            let last = of_dropped.or(end.and_then(|end| end.last_updates.0));
+            let through = match last.filter(|_| self.follows_stream(key)) {
                 _ if self.is_whole(key) => [Position::MAX; 2],
                 // The rows of a change of the schema may have come without the stream before them.
                 Some(last) => last.map(|it| if is_torn && it.is_prepared() { Position::MIN } else { it }),

@@ -104,6 +104,11 @@ pub struct StreamEnd {
     #[cbor(n(5), default)]
     #[serde(default)]
     pub record_of_dropped: u64,
+    /// As of that record, if it is not the last.
+    #[cbor(n(20), encode_with = "Encode::encode", is_nil = "LastUpdates::is_nil")]
+    #[cbor(decode_with = "Decode::decode", nil = "LastUpdates::nil")]
+    #[serde(skip)]
+    pub last_updates_of_dropped: LastUpdates,
     /// False if the survivor stood at a switch until the removal. Otherwise it has erased any copies that it was dropping, and
     /// has stopped sending to those that others were.
     #[cbor(n(6), default)]
@@ -136,6 +141,7 @@ impl StreamEnd {
         tenure: None,
         earlier_tenures: [None; 8],
         record_of_dropped: 0,
+        last_updates_of_dropped: LastUpdates(None),
         has_settled: false,
         last_updates: LastUpdates(None),
     };

@@ -342,6 +342,13 @@ impl Frontier {
                 Arc::make_mut(&mut self.changes).apply(event, reached);
             }
             Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent } => {
+                let inbox = self.inboxes.get_mut(*writer);
+                if inbox.received_of_dropped == inbox.received
+                    && self.changes.course.format >= tidemark_base::Format::ELEVEN
+                    && placement.dropped_copies(self.site).next().is_some()
+                {
+                    inbox.last_update_of_dropped = Some(inbox.last_update);
+                }
                 for item in items {
                     self.receive(placement, (*writer, *through), item, grants);
                 }

@@ -72,6 +72,9 @@ pub(crate) struct Inbox {
     /// those out once it has settled, which may be before this site does.
     #[cbor(n(16), default)]
     pub(super) received_of_dropped: StreamNumber,
+    /// What `last_update` was at that record, once a later one has come. Since format 11.
+    #[n(40)]
+    pub(super) last_update_of_dropped: Option<[Position; 2]>,
     /// See [`StreamEnd::has_settled`].
     #[cbor(n(17), default)]
     has_settled: bool,
@@ -151,6 +154,7 @@ impl Inbox {
             tenure,
             earlier_tenures,
             record_of_dropped,
+            last_updates_of_dropped: LastUpdates(self.last_update_of_dropped),
             has_settled,
             last_updates: LastUpdates((format >= Format::ELEVEN).then_some(self.last_update)),
         }
@@ -215,7 +219,7 @@ impl Inboxes {
             (inbox.has_settled, inbox.newest_packet) = (stage != Stage::Switch, None);
             // No writer can have settled yet.
             if stage == Stage::Switch {
-                inbox.received_of_dropped = inbox.received;
+                (inbox.received_of_dropped, inbox.last_update_of_dropped) = (inbox.received, None);
             }
         }
         for (&writer, inbox) in self.by_writer_mut().filter(|(_, inbox)| !inbox.rows_due.is_empty()) {

@@ -38,6 +38,8 @@ impl Losses {
                 if !loss.is_whole(key) && !first.earlier.contains(&(layout, owner)) {
                     losses.older.push((table.clone(), name.to_owned()));
                 }
+                // No status tells a preview whether such a copy can be continued, and the lines must not differ afterwards.
+                let backup = backup.filter(|_| loss.end_beyond_dropped(key).is_none());
                 match loss.source(key).map(|source| placement.site_name(source)) {
                     Some(source) if loss.is_whole(key) => {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))

@@ -199,6 +199,8 @@ impl Arguments {
         };
         // Every site whose rows are unaccepted is read, named or not, together with those that it is gathered with.
         let mut sites = Vec::from_iter(named.iter().filter_map(|it| aim.site_named(it)).chain(aim.sealed_sites()));
+        // A removal gives up a gathering that is under way.
+        sites.extend(standing.in_force.placement.sealed_sites());
         if sites.is_empty() {
             sites.extend(aim.spec().losses().map(|loss| loss.site));
         }
