@@ -16,7 +16,10 @@ KEY = "ALTER TABLE calls ADD CONSTRAINT of_ship FOREIGN KEY (ship) REFERENCES sh
 def outcome(has_parent):
     with cluster(TOML) as (folder, sites):
         a = connect(sites["A"])
-        sql(a, f"CREATE TABLE ships (port text PRIMARY KEY); CREATE TABLE calls (port text PRIMARY KEY, ship text); {KEY * has_parent}")
+        sql(
+            a,
+            f"CREATE TABLE ships (port text PRIMARY KEY); CREATE TABLE calls (port text PRIMARY KEY, ship text); {KEY * has_parent}",
+        )
         sql(a, "INSERT INTO ships VALUES ('A')")
         becomes(lambda: patiently(sites["C"], "INSERT INTO calls VALUES ('C', 'A')") == 1, 60) or not_staged("there is no child")
         must(folder, "backup", f"{folder}/../saved")

@@ -41,4 +41,6 @@ with store() as (_, url), cluster(CLUSTER % url, "--memory", "256") as (folder, 
     last = must(folder, *retire, "--yes", "--lost", "--backup", url, "--accept")
     seen = [patiently(sites[retire[-1]], it) for it in (ROWS.format("slots"), SELL.format(1), SELL.format(2))]
 claims = [it for it in last.stdout.splitlines() if "writes of" in it]
-verdict(seen != [[(1, "second")], "55T07", "55T07"], f"retire says {claims}; the slots, and the repeats of their first sales: {seen}")
+verdict(
+    seen != [[(1, "second")], "55T07", "55T07"], f"retire says {claims}; the slots, and the repeats of their first sales: {seen}"
+)

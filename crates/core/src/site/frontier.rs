@@ -342,13 +342,7 @@ impl Frontier {
                 Arc::make_mut(&mut self.changes).apply(event, reached);
             }
             Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent } => {
-                let inbox = self.inboxes.get_mut(*writer);
-                if inbox.received_of_dropped == inbox.received
-                    && self.changes.course.format >= tidemark_base::Format::ELEVEN
-                    && placement.dropped_copies(self.site).next().is_some()
-                {
-                    inbox.last_update_of_dropped = Some(inbox.last_update);
-                }
+                self.note_end_of_dropped(placement, *writer);
                 for item in items {
                     self.receive(placement, (*writer, *through), item, grants);
                 }
@@ -395,6 +389,17 @@ impl Frontier {
             _ => {}
         }
         event.updates().for_each(|update| self.note_writes(update));
+    }
+
+    /// Comes before each of `writer`'s records, since that may be the first to leave out the copies that are being dropped.
+    fn note_end_of_dropped(&mut self, placement: &Placement, writer: SiteId) {
+        let inbox = self.inboxes.get_mut(writer);
+        if inbox.received_of_dropped == inbox.received
+            && self.changes.course.format >= tidemark_base::Format::ELEVEN
+            && placement.dropped_copies(self.site).next().is_some()
+        {
+            inbox.last_update_of_dropped = Some(inbox.last_update);
+        }
     }
 
     /// The site adopts a step, with which its placement becomes `next`.
