@@ -8,6 +8,6 @@ A correlated subquery counts as such.
 **Fix.** The condition is kept for a role that may read the view's tables. Plans are shared between roles, so that is tested as the query runs.
 Dropping the function's notices instead would still have run it on hidden rows.
 
-A role that may read only the view needed [another fix](view_only_role_is_refused_for_port.md).
+**Cost.** For a role that may read only the view, such a condition still rules out no port.
 
 **Test.** `tests/defects/sql/function_on_view_does_not_narrow_owners.py`.

@@ -1,6 +1,6 @@
 # A view's reader can learn a hidden row that names a port which is not held
 
-**Open.** Found while trying to break [the fix of a needless refusal](view_only_role_is_refused_for_port.md). It was there before that fix.
+**Open.** Found while trying to break [a fix of a needless refusal](view_only_role_is_refused_for_port.md). It was there before that fix.
 
 **How it shows.** A view joins calls with the closures of their destinations, and the site does not hold one destination's. A role that may read only the view gets `55T03` for
 `ref LIKE 'S%'` and no rows for `ref LIKE 'T%'`, so it can guess that call's values. If the view hides by `NOT EXISTS` or a filtered outer join, `ref::int = 17 AND voyage + 0 = 7` quotes the value in its error.

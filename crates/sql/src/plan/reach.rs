@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use super::{Choice, Expr, Scan, Select, Slot};
 use crate::catalog::Table;
-use crate::stack;
 
 /// For one use of a table that has an owner column. A statement has them in the order in which they must be worked out.
 #[derive(Clone)]
@@ -91,36 +90,6 @@ impl Test {
             return Self::UNNAMED;
         }
         Self::Any(tests)
-    }
-
-    /// The same test, with the conditions that it keeps from rows which a view may hide. None if it has no such condition.
-    ///
-    /// They come last, so they see only a row that has passed all others and names an owner in question.
-    pub fn with_withheld_conditions(&self) -> Option<Self> {
-        let each = |tests: &[Self]| {
-            let new = stack::with_stack(|| Vec::from_iter(tests.iter().map(Self::with_withheld_conditions)));
-            let has_any = new.iter().any(Option::is_some);
-            has_any.then(|| new.into_iter().zip(tests).map(|(new, old)| new.unwrap_or_else(|| old.clone())).collect())
-        };
-        match self {
-            Self::All(tests) => each(tests).map(Self::All),
-            Self::Any(tests) => each(tests).map(Self::Any),
-            Self::ForSomeRow(first) => {
-                let Some(Self::ForSomeRow(tolerant)) = &first.on_error else { return None };
-                let Self::All(tests) = &tolerant.test else { return None };
-                tests.iter().find_map(Self::withheld_condition)?;
-                let others = tests.iter().filter(|test| test.withheld_condition().is_none()).cloned();
-                let withheld = tests.iter().filter_map(Self::withheld_condition).cloned().map(Self::Guard);
-                let test = Self::All(others.chain(withheld).collect());
-                Some(Self::ForSomeRow(Box::new(RowTest { test, ..(**tolerant).clone() })))
-            }
-            _ => None,
-        }
-    }
-
-    fn withheld_condition(&self) -> Option<&Expr> {
-        let Self::Guard(Expr::Case(parts)) = self else { return None };
-        if let [Expr::Permitted(_), condition, _] = &parts[..] { Some(condition) } else { None }
     }
 
     pub fn says_nothing(&self) -> bool {

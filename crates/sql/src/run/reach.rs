@@ -118,19 +118,14 @@ impl Machine<'_> {
         let is_meant = |machine: &Self, it: (OwnerId, Match)| {
             is_chosen(machine, it) || assigned.is_some_and(|scope| scope::covers(scope, table, it.0, machine.access))
         };
-        let fragment = |owner| Fragment { table: table.id, owner };
         if let Some(test) = &reach.by_rows {
             let may_name = test.may_name();
             candidates.retain(|candidate| may_name || is_meant(self, *candidate));
-            let mut doubtful = candidates.clone();
             self.sift(test, reach, &mut candidates, &mut failure)?;
-            doubtful.retain(|&mut (owner, _)| {
-                candidates.iter().any(|&it| it.0 == owner && is_meant(self, it)) && !self.access.holds(fragment(owner))
-            });
-            self.reconsider(test, reach, doubtful, &mut candidates)?;
         }
         candidates.retain(|candidate| is_meant(self, *candidate));
 
+        let fragment = |owner| Fragment { table: table.id, owner };
         let missing = Candidates::from_iter(candidates.iter().copied().filter(|it| !self.access.holds(fragment(it.0))));
         if let Some(&(owner, _)) = missing.iter().find(|(_, outcome)| *outcome == Match::Named) {
             return Err(refusal(Stop::NotHeld(fragment(owner)), reach.is_written).into());
@@ -146,28 +141,6 @@ impl Machine<'_> {
         let admitted = Vec::from_iter(earlier.chain(candidates.iter().map(|&(owner, _)| as_value(owner))));
         self.set(reach.admitted, admitted);
         Ok(())
-    }
-
-    /// The statement is about to be refused for the `doubtful` owners. This judges them again, by the reader's functions and subqueries too.
-    ///
-    /// A view may hide the rows that name those owners. But the refusal tells of just these rows whether they pass a condition, so a
-    /// function that leaves no notice, error or write behind tells no more than a comparison does.
-    fn reconsider(&mut self, test: &Test, reach: &Reach, mut doubtful: Candidates, all: &mut Candidates) -> Result {
-        // Without an owner's rows, a view that guards would hand the hidden row to the statement's own call of the function.
-        if doubtful.is_empty() || self.grantee.is_none() || self.is_guarding {
-            return Ok(());
-        }
-        // No test calls a volatile function itself.
-        if self.plan.routines.iter().any(|(routine, _)| !routine.volatile && routine.unit.has_volatile_call) {
-            return Ok(());
-        }
-        let Some(test) = test.with_withheld_conditions() else { return Ok(()) };
-        all.retain(|&mut (owner, _)| outcome_in(&doubtful, owner) == Match::No);
-        let notices = std::mem::take(&mut self.notices);
-        let sifted = self.sift(&test, reach, &mut doubtful, &mut None);
-        self.notices = notices;
-        all.extend(doubtful);
-        sifted
     }
 
     /// Drops the `candidates` that fail `test`. A part that cannot be computed drops none, and leaves its error as the `failure`.
