@@ -623,13 +623,8 @@ impl LongRuns {
         let is_excused = is_last_chance && computed <= time_max && took <= crowd * time_max;
         long.overlong_runs = if took > time_max && !is_excused { long.overlong_runs + 1 } else { 0 };
         let holds = matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.overlaps(&reads));
-        let enough = self.context.tuning.limits.held_writes_max;
-        (long.took, long.conflicts) = match &long.stage {
-            Stage::Optimistic(Some(missed)) if !holds => {
-                (took, missed.keys.iter().filter(|key| reads.contains(key)).take(enough).count())
-            }
-            _ => (took, 0),
-        };
+        let enough = if holds { 0 } else { self.context.tuning.limits.held_writes_max };
+        (long.took, long.conflicts) = (took, long.count_conflicts(&reads, enough));
         long.may_hold_keys = !long.has_held_keys && KeyHold::would_do(&self.context, &pending.frontier, &ran);
         (long.stage, long.keys_to_hold) = match holds {
             true => (Stage::Prepared(Some(Box::new(ran)), reads), None),
@@ -697,6 +692,12 @@ impl Long {
         self.time_waited += waited;
         transaction.extend_deadline(waited);
         allowance - waited
+    }
+
+    /// How many of the writes that its run has missed are among its `reads`, up to `enough`.
+    fn count_conflicts(&self, reads: &ReadIndex, enough: usize) -> usize {
+        let Stage::Optimistic(Some(missed)) = &self.stage else { return 0 };
+        missed.keys.iter().filter(|key| reads.contains(key)).take(enough).count()
     }
 
     /// Its prepared run, if that is as good as one at `at`. Otherwise it must run again.
