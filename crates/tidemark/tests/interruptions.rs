@@ -232,6 +232,20 @@ impl Trial {
             Err(said) if said.contains("undo it by applying") => {
                 self.attempt("apply --undo --timeout 2").and(Err(said))
             }
+            // A draft's copy may be ahead of its booking's, if they are at two sites.
+            Err(said) if said.contains("these rows break foreign keys") => {
+                for named in said.lines().filter_map(|line| line.strip_prefix("  drafts: (owner, id)=(")) {
+                    let (owner, id) = named.split_once(')').and_then(|(key, _)| key.split_once(", ")).unwrap();
+                    assert!(said.contains(&format!("drafts, rows of {owner}: the best copy")), "{said}");
+                    let mend = format!(
+                        "SET tidemark.use_unaccepted_rows = on; DELETE FROM drafts WHERE owner = '{owner}' AND id = {id}
+                         AND NOT EXISTS (SELECT FROM bookings WHERE owner = '{owner}' AND id = {id})"
+                    );
+                    // Only those that write the row can.
+                    self.sites().iter().filter(|it| *it != site).for_each(|it| drop(self.cluster.try_sql(it, &mend)));
+                }
+                Err(said)
+            }
             Err(said) if said.contains("no such site") => Ok(()),
             outcome => outcome,
         };

@@ -30,13 +30,13 @@ mod unfinished_reseed;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Fragment, Keys, Moment, Position, SiteId, Stop, Workload, allocated};
+use tidemark_base::{Access, Direction, Fragment, Keys, Moment, Position, SiteId, Stop, Workload, allocated};
 
 pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
-use self::numbering::Above;
+use self::numbering::{Above, SKIPPED_MAX};
 pub(crate) use self::numbering::{HEADROOM, Numbering, deletions_key, is_deletions_key};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, FirstTry, Packed, Ran};
@@ -353,6 +353,32 @@ impl<'a> Run<'a> {
 
     fn fail(&mut self, error: DiskError) -> Stop {
         Stop::Disk(self.failure.insert(error).to_string())
+    }
+
+    /// For a new row, whose id this very transaction may have deleted at another owner.
+    fn first_number(&mut self, key: &[u8], above: Above) -> u64 {
+        let fragment = Fragment::of(key);
+        let number = self.numbering.first_number(self.frontier, fragment, above);
+        if above == Above::Fragment {
+            return number;
+        }
+        let others = self.writes.fragments().filter(|it| it.table == fragment.table && *it != fragment);
+        let earlier = others.filter_map(|it| self.writes.kept_number(&it.key(&key[Fragment::BYTES..])));
+        earlier.fold(number, |number, earlier| number.max(earlier + 1))
+    }
+
+    /// See [`tidemark_base::Access::version_bound`]. Each step of a version is in the feed, but beside deletions new rows may have
+    /// skipped numbers. If the rows are too many to look at, that is assumed.
+    fn bound_versions(&self, fragment: Fragment, length: u64) -> u64 {
+        let deleted = self.frontier.highest_deleted_from(fragment.table);
+        if deleted == 0 || length == 0 {
+            return length;
+        }
+        let (span, past) = (fragment.span(), length.max(self.frontier.first_version_number(fragment) - 1));
+        match self.rows.scan(&span, self.at, Direction::Forward, usize::MAX) {
+            Ok(page) if page.covered == span => page.versions.iter().map(|(_, it)| it.number).fold(past, u64::max),
+            _ => deleted + SKIPPED_MAX + length,
+        }
     }
 }
 

@@ -6,15 +6,14 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Direction, Fragment, LayoutId, Placement};
+use tidemark_base::{Fragment, LayoutId, Placement};
 
-use super::Run;
 use crate::site::Frontier;
 
 /// More than the deletions during one run are likely to add.
 pub(crate) const HEADROOM: u64 = 1 << 20;
 /// How far above the known deletions a row may have started: by that, and by another member's allowance for a lost one.
-const SKIPPED_MAX: u64 = 8 * HEADROOM;
+pub(super) const SKIPPED_MAX: u64 = 8 * HEADROOM;
 /// It sorts after the rows, so that few scans meet it. A row whose key began so would only wait more often.
 const DELETIONS: [u8; 32] = [u8::MAX; 32];
 
@@ -48,34 +47,6 @@ impl Above {
         match self {
             Self::Fragment => frontier.first_version_number(fragment),
             Self::Table => frontier.highest_deleted_from(fragment.table) + 1,
-        }
-    }
-}
-
-impl Run<'_> {
-    /// For a new row, whose id this very transaction may have deleted at another owner.
-    pub(super) fn first_number(&mut self, key: &[u8], above: Above) -> u64 {
-        let fragment = Fragment::of(key);
-        let number = self.numbering.first_number(self.frontier, fragment, above);
-        if above == Above::Fragment {
-            return number;
-        }
-        let others = self.writes.fragments().filter(|it| it.table == fragment.table && *it != fragment);
-        let earlier = others.filter_map(|it| self.writes.kept_number(&it.key(&key[Fragment::BYTES..])));
-        earlier.fold(number, |number, earlier| number.max(earlier + 1))
-    }
-
-    /// See [`tidemark_base::Access::version_bound`]. Each step of a version is in the feed, but beside deletions new rows may have
-    /// skipped numbers. If the rows are too many to look at, that is assumed.
-    pub(super) fn bound_versions(&self, fragment: Fragment, length: u64) -> u64 {
-        let deleted = self.frontier.highest_deleted_from(fragment.table);
-        if deleted == 0 || length == 0 {
-            return length;
-        }
-        let (span, past) = (fragment.span(), length.max(self.frontier.first_version_number(fragment) - 1));
-        match self.rows.scan(&span, self.at, Direction::Forward, usize::MAX) {
-            Ok(page) if page.covered == span => page.versions.iter().map(|(_, it)| it.number).fold(past, u64::max),
-            _ => deleted + SKIPPED_MAX + length,
         }
     }
 }

@@ -85,7 +85,9 @@ fn a_database_moves_in_and_out_again_and_is_equal() {
     let partial = Command::new(format!("{PROGRAMS}/pg_dump")).arg(&lacking).output().unwrap();
     assert!(String::from_utf8_lossy(&partial.stderr).contains("does not hold"), "{partial:?}");
 
-    cluster.try_sql("A", "CREATE VIEW kinds AS SELECT count(*) FROM (SELECT DISTINCT * FROM audit) a").unwrap();
+    cluster
+        .try_sql("A", "CREATE VIEW kinds AS SELECT count(*) FROM (SELECT DISTINCT * FROM audit, (SELECT 1) b) a")
+        .unwrap();
     cluster.try_sql("A", "ALTER TABLE audit ADD more integer").unwrap();
     let outgrown = Command::new(format!("{PROGRAMS}/pg_dump")).arg(cluster.dsn("A")).output().unwrap();
     assert!(String::from_utf8_lossy(&outgrown.stderr).contains("dumping the view kinds"), "{outgrown:?}");
