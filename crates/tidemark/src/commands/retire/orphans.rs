@@ -198,6 +198,11 @@ impl Search<'_> {
     }
 }
 
+/// An array's short name is its element's.
+fn type_name(of: Type) -> String {
+    format!("{}{}", quoted(of.short_name()), if of.element().is_some() { "[]" } else { "" })
+}
+
 impl<'a> Key<'a> {
     fn new(schema: &'a Manifest, parts: &'a ConstraintParts) -> anyhow::Result<Self> {
         let named = |name: &String| schema.tables.iter().find(|table| table.qualified_name() == *name);
@@ -209,7 +214,7 @@ impl<'a> Key<'a> {
             let (_, &of) = of.with_context(|| format!("a column of {} is unknown", parts.name))?;
             let of = if of.is_integer() { Type::Int8 } else { of };
             columns.push((parents.as_str(), of));
-            values.push(format!("{own}::{}", quoted(of.short_name())));
+            values.push(format!("{own}::{}", type_name(of)));
         }
         let child = with_values(child, values.into_iter());
         Ok(Self { child, parent, columns, unindexed: BTreeMap::new(), hasher: RandomState::new() })
@@ -247,7 +252,7 @@ impl<'a> Key<'a> {
     fn query(&self, owner: &str, sought: &[&[Option<String>]]) -> String {
         let row = |(place, values): (usize, &&[Option<String>])| {
             let typed = values.iter().flatten().zip(&self.columns);
-            let typed = typed.map(|(text, (_, of))| format!(", {}::{}", literal(text), quoted(of.short_name())));
+            let typed = typed.map(|(text, (_, of))| format!(", {}::{}", literal(text), type_name(*of)));
             format!("({place}{})", String::from_iter(typed))
         };
         let term = |(at, (name, _)): (usize, &(&str, Type))| format!(" AND parent.{name} = sought.column{}", at + 2);
