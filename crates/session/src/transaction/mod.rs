@@ -73,6 +73,8 @@ pub struct Transaction {
     request_id: Option<String>,
     /// The position of the latest run after which the leader was asked if the id is used.
     request_id_checked_for: Option<Position>,
+    /// Whether a statement that can write has run on this node, whatever came of it.
+    has_tried_to_write: bool,
     /// Whether it ends as the transaction that used the id did not: in ROLLBACK, or in a statement that that one did not have.
     pub ends_unlike_first: bool,
     /// Whether an id was waiting for a later call when one was added.
@@ -171,6 +173,7 @@ impl Transaction {
             program,
             request_id: None,
             request_id_checked_for: None,
+            has_tried_to_write: false,
             ends_unlike_first: false,
             awaits_request_id: false,
             calls_before_block: 0,

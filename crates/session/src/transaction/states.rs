@@ -232,6 +232,7 @@ impl CheckingRequestId {
     pub fn resume(self, submission: Submission) -> State {
         let Self { mut execution, run } = self;
         let lock_error = if let Some(Err(Cause::Error(error))) = &run { Some(error.clone()) } else { None };
+        let is_done = matches!(&run, Some(Ok(run)) if matches!(run.report.end, End::Done));
         let proceed = |execution: Execution| match run {
             Some(Ok(run)) => execution.proceed(run),
             Some(Err(cause)) => State::Concluded(Conclusion::Failed(None, cause)),
@@ -240,6 +241,11 @@ impl CheckingRequestId {
                 "the rest of this request's first answer is gone",
             )),
         };
+        // Its client takes a write that has changed nothing for the request's outcome, and another attempt may have another.
+        let commits_write = execution.ending == Ending::Commit
+            && is_done
+            && execution.transaction.has_tried_to_write
+            && !execution.transaction.is_read_only();
         let refusal = match submission.outcome {
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
                 Ok(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
@@ -260,12 +266,13 @@ impl CheckingRequestId {
             _ if lock_error.as_ref().is_some_and(outranks_refusal) => return proceed(execution),
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
             Outcome::Refused(refusal) => refusal,
+            Outcome::Unknown if commits_write => return State::Concluded(Conclusion::InDoubt),
             Outcome::Unknown => Refusal::Unreachable(execution.transaction.location.site),
         };
         // A block that may go on to write must not be shown the effects of its own first attempt as if they were
         // another's. A transaction that only reads has no effects, and reads go on while the leader is out of reach.
         let may_write = execution.ending == Ending::StayOpen && !execution.transaction.is_read_only();
-        match may_write || lock_error.is_some() || execution.transaction.is_repeating {
+        match may_write || commits_write || lock_error.is_some() || execution.transaction.is_repeating {
             true => State::refused(refusal),
             false => proceed(execution),
         }
@@ -554,6 +561,8 @@ impl Execution {
     /// It is asked again whenever the snapshot has moved on, since an attempt that overlaps this one may have committed in between.
     fn check_request_id(mut self, run: FinishedRun, rights: Rights) -> State {
         self.rights = rights;
+        self.transaction.has_tried_to_write |=
+            self.is_fruitless_write || run.report.answers.iter().any(|answer| answer.can_write);
         let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
         let position = Some(run.receipt.position);
         // A reader has no effects to repeat, and may not fill the disk with ids.

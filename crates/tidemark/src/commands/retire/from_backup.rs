@@ -17,7 +17,7 @@ use crate::commands::backup::last_writes::{self, Restored};
 use crate::commands::backup::manifest::{Manifest, Table};
 use crate::commands::backup::restore::Cluster;
 use crate::commands::backup::schema::Destination;
-use crate::commands::load::{CannotResume, Loaded, Progress};
+use crate::commands::load::{CannotResume, Loaded, Progress, digest_of};
 use crate::local::Folder;
 use crate::output::{note, say};
 
@@ -321,8 +321,14 @@ impl Backup {
         let mut parts = present.parts_of(now)?;
         let types = now.columns.iter().zip(&parts.column_types).filter(|(name, _)| table.columns.contains(name));
         parts.column_types = types.map(|(_, &of)| of).collect();
-        // A run that was stopped may have left the table accepting them.
-        parts.refuses_ids |= self.manifest.parts_of(table)?.refuses_ids;
+        // A run that was stopped may have left the table accepting them. Only this mark tells that from an administrator's choice.
+        let subject = digest_of(table.qualified_name().as_bytes());
+        let mark = cluster.progress.path().with_file_name(format!("retire-{subject}.ids"));
+        parts.refuses_ids |= mark.exists();
+        if parts.refuses_ids {
+            let made = File::create(&mark).and_then(|it| it.sync_all());
+            made.with_context(|| format!("cannot write {}", mark.display()))?;
+        }
         // Each time needs request ids of its own.
         let (name, time) = (table.qualified_name(), rand::random::<u64>());
         let accept_ids = |cluster: &mut Cluster, value: &str| match parts.refuses_ids {
@@ -334,7 +340,11 @@ impl Backup {
         accept_ids(cluster, "on")?;
         let statement = format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement());
         let loaded = cluster.load(table, &parts, statement, rows, true);
-        accept_ids(cluster, "off").and(loaded)
+        accept_ids(cluster, "off")?;
+        if parts.refuses_ids {
+            std::fs::remove_file(&mark).with_context(|| format!("cannot remove {}", mark.display()))?;
+        }
+        loaded
     }
 
     /// Tables that refer to each other in a circle come last.

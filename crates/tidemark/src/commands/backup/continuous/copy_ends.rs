@@ -50,12 +50,13 @@ pub async fn note_copies(folder: &Folder, sites: &[String], standing: &Standing)
         let mut of_node = Vec::new();
         for copy in status.core.copies.iter().filter(|it| it.lag_ms >= STALLED_MS_MIN) {
             let through: Position = copy.complete_through.parse()?;
-            // One that is sealed, or is being filled, says nothing of the stream.
+            let writers = roster.cluster.writers(&copy.owner).into_iter().filter(|writer| sites.contains(writer));
+            // One that is being filled, or awaits a reseed, may end anywhere.
             if through == Position::MIN {
+                of_node.extend(writers.map(|writer| (vec![writer.clone()], through)));
                 continue;
             }
             if copy.awaited.is_empty() {
-                let writers = roster.cluster.writers(&copy.owner).into_iter().filter(|writer| sites.contains(writer));
                 of_node.push((writers.cloned().collect(), through));
             }
             for (writer, it) in copy.awaited.iter().filter(|(_, it)| it.lag_ms >= STALLED_MS_MIN) {
