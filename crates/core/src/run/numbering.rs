@@ -52,7 +52,7 @@ impl Above {
 }
 
 impl Numbering {
-    fn first_number(&mut self, frontier: &Frontier, fragment: Fragment, above: Above) -> u64 {
+    pub(super) fn first_number(&mut self, frontier: &Frontier, fragment: Fragment, above: Above) -> u64 {
         let number = above.first_number(frontier, fragment);
         if is_shown(fragment) && !self.0.contains(&(fragment, above, number)) {
             self.0.push((fragment, above, number));
