@@ -6,6 +6,8 @@
 
 **Cause.** With no assurance, `must_ask` (`leader/commit/currency.rs`) goes by the clocks if the writer has just been silent, so that bookings go on during a failover.
 
-**Open.** No fix was built. Waiting for the new leader's word would stop every partner's bookings at each failover. Waiting only where the link was too slow for an assurance before the silence is left to try, but the bug also shows at 600 ms.
+**Fix.** [The same as for a silent writer](exact_reader_misses_write_of_silent_writer.md): the new leader is asked.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** A write that comes after the old leader's last assurance has ended waits for the new leader's answer or its first assurance, which is up to a round trip more.
+
+**Test.** The script of this name.

@@ -22,8 +22,8 @@ It does not ask about a copy on a backedge whose writes must all have come, sinc
 A reader of a near, quiet port waits less: 15 ms in `near_booking_waits_for_far_port`, from 60. Pings have two more optional fields, and up to 200 more a second go each way while such readers come.
 An older writer's pings give its time instead, at their usual pace.
 
-**Left.** The clocks still decide while the writer is silent or has just been, for the writes up to an assurance's floor if that is ahead of the present, and on a backedge whose writer has left the holder behind.
-Asking a silent writer would stop its partners' bookings at each failover, and all of them under `"carry"`, and both are promised to go on. The first shows [with a slow uplink](exact_reader_misses_write_of_silent_writer.md) and [at a handover](exact_reader_misses_write_at_handover.md). The other two were not reproduced. `max_lag = 0` [also goes by the clocks](max_lag_zero_misses_write_behind_fast_clock.md) (X17).
+**Left.** The clocks went on deciding [while the writer was silent](exact_reader_misses_write_of_silent_writer.md), [at a handover](exact_reader_misses_write_at_handover.md) and [under `max_lag = 0`](max_lag_zero_misses_write_behind_fast_clock.md).
+Those entries have the later fixes, and what they leave.
 The fix also [stops plain bookings behind a very slow link](slow_uplink_stops_plain_bookings.md).
 
 **Test.** The script of this name, and `an_exact_reader_allows_for_a_writer_whose_clock_is_ahead`, which also has a jump, and a link too slow for any assurance. Each case misses writes under the planted `TrustWallClocks`.

@@ -10,4 +10,8 @@
 - Have such bookings go by the clocks again. B gets the same pings if it is A's link that is slow and A's clock is ahead by as much, and a booking could then miss a closing. That is worse than a refusal.
 - Date the assurance by A's monotonic clock, as measured before the link slowed. Rates may differ by 5%, so that is good for under 20 s, and a new leader has no such measure.
 
+**Why no fix is possible.** Take two runs with a round trip of 3.4 s. In one the clocks agree and B's uplink is slow. In the other A's uplink is slow, and its clock is ahead by as much. B gets the same messages at the same times.
+In the second, A answers a closing within 1.8 s, as it must, and B hears of it 1.5 s later. A booking that begins in between must not commit at once. B cannot tell the runs apart, so it may not in the first either.
+Local bookings would take a longer wait for every closing, or trust in the wall clocks. The fix that caused this stays, since it ended a wrong answer.
+
 **Test.** The script of this name, which is expected to fail.

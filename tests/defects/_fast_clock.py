@@ -36,6 +36,7 @@ COPY = f"UPDATE sailings SET free = ({READ}) WHERE port = 'B' AND k = 0 RETURNIN
 @contextlib.contextmanager
 def ports(toml=CLUSTER % (1, 1)):
     with tempfile.TemporaryDirectory() as tmp:
+        os.environ.pop("LD_PRELOAD", None)
         subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{tmp}/ahead.so", "-xc", "-"], input=SHIM, text=True, check=True)
         if "control" not in sys.argv:
             os.environ["LD_PRELOAD"] = f"{tmp}/ahead.so"

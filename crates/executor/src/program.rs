@@ -289,9 +289,11 @@ pub struct Answer {
     /// Whether its statement can write or draw from a sequence, whatever it did.
     #[cbor(skip)]
     pub can_write: bool,
-    /// Whether its statement can write, and has neither written nor locked anything.
+    /// Whether its statement can write, and has written nothing. One that can only lock rows must have locked none.
     #[cbor(skip)]
     pub is_fruitless: bool,
+    #[cbor(skip)]
+    pub can_change_rows: bool,
     #[cbor(skip)]
     pub counters_seen: Option<Box<CountersSeen>>,
     /// Only kept on a snapshot.

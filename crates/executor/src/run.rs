@@ -214,6 +214,7 @@ impl Run<'_> {
             locks_rows,
             can_write,
             is_fruitless: can_write && description.can_write,
+            can_change_rows: description.can_change_rows,
             counters_seen,
             notes: Notes::default(),
             won,
@@ -360,6 +361,6 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
 fn with_findings(answer: Answer, guard: Guard) -> Answer {
     let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
     let (has_written, notes) = (guard.has_written_any, guard.into_notes());
-    let is_fruitless = answer.is_fruitless && !has_written && notes.for_update.is_empty();
+    let is_fruitless = answer.is_fruitless && !has_written && (answer.can_change_rows || notes.for_update.is_empty());
     Answer { rows_written, notes, is_fruitless, ..answer }
 }

@@ -38,6 +38,8 @@ pub struct Locks<Repetition> {
 
 struct Hold {
     lock: Lock,
+    /// See [`LockResult::taken_at`].
+    taken_at: Position,
     is_for_transaction: bool,
     /// A hash of the request id under which it was taken.
     request: Option<u64>,
@@ -77,6 +79,11 @@ impl<Repetition> Locks<Repetition> {
     pub fn held(&self) -> (Option<u64>, Vec<Lock>) {
         let locks = Vec::from_iter(BTreeSet::from_iter(self.holds.iter().map(|hold| hold.lock)));
         (self.holder.filter(|_| !locks.is_empty()), locks)
+    }
+
+    /// A position after all that the earlier holders of its locks committed.
+    pub fn last_taken_at(&self) -> Option<Position> {
+        self.holds.iter().map(|hold| hold.taken_at).max()
     }
 
     pub fn has_unsettled_calls(&self) -> bool {
@@ -155,9 +162,10 @@ impl<H: Host> Runner<H> {
                     Ok(None) | Err(_) if overlaps => Err(errors::overlapping_attempt()),
                     taken_at => taken_at,
                 };
-                if let Ok(Some(_)) = taken_at {
+                if let Ok(Some(taken_at)) = taken_at {
                     self.locks.holds.push(Hold {
                         lock,
+                        taken_at,
                         is_for_transaction,
                         request,
                         call: is_for_transaction.then_some(index),

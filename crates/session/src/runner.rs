@@ -121,6 +121,7 @@ impl<H: Host> Runner<H> {
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
         transaction.set_locks(self.locks.held());
+        transaction.stay_after(self.locks.last_taken_at());
         let answered = transaction.answered();
         let state = transaction.execute(ending, is_block, newest_seen, limit.began);
         let (mut conclusion, was_sent) = self.drive(state, limit).await;

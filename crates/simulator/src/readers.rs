@@ -177,7 +177,17 @@ impl Simulation {
         if reader.held == reader.statements.len() {
             let Answer { position, lag, went_back_for, .. } = snapshot.answer(view);
             self.coverage.reach(Path::SnapshotAnswered);
-            self.record(node, reader, Answer { value: reader.answers.concat(), position, lag, went_back_for });
+            self.record(
+                node,
+                reader,
+                Answer {
+                    value: reader.answers.concat(),
+                    position,
+                    lag,
+                    went_back_for,
+                    copies_read: Default::default(),
+                },
+            );
             return Ok(None);
         }
 

@@ -20,6 +20,8 @@ pub struct Description {
     pub columns: Option<Vec<Column>>,
     /// Whether it, or any function that it may call, contains a write, DDL or `FOR UPDATE`.
     pub can_write: bool,
+    /// The same, with `FOR UPDATE` left out.
+    pub can_change_rows: bool,
     /// Whether it, or any function that it may call, contains `FOR UPDATE`.
     pub locks_rows: bool,
     /// Whether it, or any function that it may call, draws from a sequence.

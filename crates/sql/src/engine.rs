@@ -286,6 +286,7 @@ impl Engine {
         let guesses = Guesses(all.filter(|_| has_guesses).map(|guesses| guesses.clone().into()).collect());
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
+            description.can_change_rows = unit.writes;
             (description.draws, description.reads_settings) = (unit.draws, unit.reads_settings);
             let reads = |it: &Routine| !it.unit.requirements.is_empty() || it.unit.reads_system_tables;
             description.sees_later_writes = routines.iter().any(|(it, _)| reads(it))

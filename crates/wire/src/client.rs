@@ -165,6 +165,11 @@ impl Freshness {
         Self { max_lag: self.max_lag.into_iter().chain(other.max_lag).min(), after: self.after.max(other.after) }
     }
 
+    /// Whether it allows no lag at all. The clocks cannot show that of another site's rows, so their writer is asked.
+    pub fn wants_present(self) -> bool {
+        self.max_lag == Some(Duration::ZERO)
+    }
+
     /// The oldest position that will do for a transaction that began at `began`.
     pub fn floor(self, began: Tick) -> Position {
         let by_lag = self.max_lag.map(|lag| Position::start_of(began - lag, Rank(0)));

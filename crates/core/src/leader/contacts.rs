@@ -150,9 +150,17 @@ struct Exchanged {
 /// The [`questions`] to one other site.
 #[derive(Default)]
 struct Questions {
-    /// Nothing that the other site had answered by each moment is above its tick. The moments rise.
-    answered: VecDeque<(Moment, Tick)>,
+    /// How far the other site had answered by each moment. The moments rise.
+    answered: VecDeque<(Moment, Answered)>,
     asked_at: Moment,
+}
+
+/// Ticks above which a site had answered no write.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct Answered {
+    /// Of those that other sites' writers may read.
+    pub for_writers: Tick,
+    pub any: Tick,
 }
 
 /// A site's latest ping.

@@ -7,7 +7,7 @@ use tidemark_base::{Access, Moment, Position, SiteId, Stop};
 use super::{Awaited, ReadRequest, View};
 use crate::run::Run;
 use crate::site::Limit;
-use crate::{Budget, Refusal};
+use crate::{Budget, CopiesRead, Refusal};
 
 /// What came of one try at a read-only transaction.
 pub enum Attempt<T> {
@@ -24,6 +24,8 @@ pub struct Answer<T> {
     pub lag: Duration,
     /// The site whose stalled copy made the position go below the connection's last. The client must be warned.
     pub went_back_for: Option<SiteId>,
+    /// Noted only by [`View::read`], and only if the client allows no lag.
+    pub copies_read: CopiesRead,
 }
 
 impl View {
@@ -43,6 +45,7 @@ impl View {
             }
             let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
             (run.request, run.asked_at, run.limit_pins) = (Some(request), Some(request.began), limit_pins);
+            run.copies_read = request.freshness.wants_present().then(CopiesRead::default);
             let result = statements(&mut run);
             limit_pins = run.limit_pins.take();
             let has_moved = run.at < at;
@@ -54,7 +57,10 @@ impl View {
                 }
                 (_, Err(refusal)) => return Attempt::Wait(refusal, self.awaited(request, limit)),
                 _ if let Some(refusal) = run.awaits_feed.take() => return Attempt::Wait(*refusal, None),
-                (Ok(value), Ok(())) => return Attempt::Answered(self.answer(request, at, limit, value)),
+                (Ok(value), Ok(())) => {
+                    let copies_read = run.copies_read.take().unwrap_or_default();
+                    return Attempt::Answered(Answer { copies_read, ..self.answer(request, at, limit, value) });
+                }
             }
         }
     }
@@ -94,6 +100,6 @@ impl View {
     pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {
         let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
         let began = self.time.at(request.began);
-        Answer { value, position: at, lag: began.since(at.tick), went_back_for }
+        Answer { value, position: at, lag: began.since(at.tick), went_back_for, copies_read: CopiesRead::default() }
     }
 }

@@ -156,7 +156,7 @@ impl Snapshot {
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
         (run.usage, run.request, run.asked_at) = (before.usage, Some(self.request), Some(asked_at));
-        run.copies_read = self.can_write.then_some(before.copies_read);
+        run.copies_read = (self.can_write || self.request.freshness.wants_present()).then_some(before.copies_read);
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
@@ -185,7 +185,10 @@ impl Snapshot {
                 self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, ..Anchor::default() };
                 Step::Replay
             }
-            (Err(stop), Ok(())) => Step::Refused(Refusal::Stopped(stop)),
+            (Err(stop), Ok(())) => {
+                self.copies_read = run.copies_read.unwrap_or_default();
+                Step::Refused(Refusal::Stopped(stop))
+            }
             _ if let Some(refusal) = run.awaits_feed.take() => {
                 self.anchor = before.anchor;
                 Step::Wait(*refusal, None)

@@ -28,6 +28,7 @@ impl<'a> Run<'a> {
     fn note_copy_read(&mut self, holding: &Holding, Read { keys, summary }: Read) {
         if let Some(copies) = &mut self.copies_read
             && holding.mode != Mode::Own
+            && self.away.is_empty()
             && keys.fragment().table.layout >= LayoutId::PRIVATE
         {
             copies.add(keys.fragment(), summary);

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tidemark_base::{Position, Stop, Workload};
-use tidemark_core::{Freshness, ReadRequest, Refusal};
+use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal};
 use tidemark_executor::{
     Answer, Call, End, Guard, Identity, Report, Statement, catch_panic, errors, grantee_of, rights_of,
 };
@@ -30,6 +30,8 @@ pub enum LocalResult {
         rights: Rights,
         /// See [`Transaction::is_fruitless_write`].
         is_fruitless_write: bool,
+        /// What it has read of copies, if it allows no lag and has no snapshot to tell that.
+        copies_read: CopiesRead,
     },
     NeedsLeader,
     /// The same, once it has these values of sequences.
@@ -38,6 +40,8 @@ pub enum LocalResult {
     MayBeOutOfDate,
     /// It was stopped, as for a copy that this site no longer has. That must not hide that its request id has been used.
     StoppedUnlessRepeat(Stop),
+    /// It was stopped by a row that is not this site's to write.
+    Stopped(Stop),
     Failed(Cause),
 }
 
@@ -144,8 +148,9 @@ impl Transaction {
         // Only a snapshot notes which rows were read.
         let needs_notes = matches!(self.remedy, Some(Remedy::CompareAndSet(_)));
         let is_one_piece = ending != Ending::StayOpen && self.interactive.is_none() && !needs_notes;
+        let mut copies_read = CopiesRead::default();
         let ran = match is_one_piece && self.demands.exactly_at.is_none() {
-            true => self.run_on_view(rights, attempt),
+            true => self.run_on_view(rights, attempt, &mut copies_read),
             false => self.run_on_snapshot(rights, pool, attempt),
         };
         let (report, receipt) = match ran {
@@ -158,6 +163,9 @@ impl Transaction {
             )) if rights.may_write() && self.request_id_checked_for.is_none() && self.has_request_id() => {
                 return Progress::Done(LocalResult::StoppedUnlessRepeat(stop));
             }
+            Progress::Refused(Refusal::Stopped(stop @ Stop::NotOwned(_))) if rights.may_write() => {
+                return Progress::Done(LocalResult::Stopped(stop));
+            }
             ran => done!(ran),
         };
         if may_leave && self.has_written() {
@@ -167,7 +175,7 @@ impl Transaction {
         let answer_bytes = report.answers.iter().map(Answer::footprint).sum();
         let is_fruitless_write = rights.may_write() && self.is_fruitless_write(&report, attempt);
         Progress::Done(match self.hold_writes(attempt).and_then(|()| self.memory.check_available(answer_bytes)) {
-            Ok(()) => LocalResult::Ran { report, receipt, rights, is_fruitless_write },
+            Ok(()) => LocalResult::Ran { report, receipt, rights, is_fruitless_write, copies_read },
             Err(error) => LocalResult::Failed(Cause::Error(error)),
         })
     }
@@ -207,7 +215,9 @@ impl Transaction {
                         _ => true,
                     }
                 };
+                // SET CONSTRAINTS runs the checks of earlier writes.
                 writes.next().is_some()
+                    || self.has_written() && error.code.as_str().starts_with("23")
                     || self.possible_writes().any(|statement| statement.looks_like_write())
                     || failed.is_some_and(can_write)
             }
@@ -215,11 +225,12 @@ impl Transaction {
         }
     }
 
-    fn run_on_view(&self, rights: Rights, attempt: &Attempt) -> Progress<(Report, Receipt)> {
+    fn run_on_view(&self, rights: Rights, attempt: &Attempt, copies: &mut CopiesRead) -> Progress<(Report, Receipt)> {
         let answer = done!(attempt.read(Workload::Read, self.demands.read, |access| {
             attempt.run(rights).program(&self.program, 0, access)
         }));
         let receipt = Receipt::of_read(&answer);
+        *copies = answer.copies_read;
         Progress::Done((answer.value, receipt))
     }
 

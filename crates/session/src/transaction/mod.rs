@@ -9,7 +9,7 @@
 //!   Transaction ──> Running ─────────────────────────────────────> AtLeader ──> Committed, InDoubt,
 //!       ^            │ ^ │                                            │          RolledBack or Failed
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
-//!       │            │ │ ├─> Confirming   a write did nothing         │
+//!       │            │ │ ├─> Confirming   no lag, or an idle write    │
 //!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
 //!       │            │ │ ├─> Refreshing   it has read a group's rows  │
 //!       │            │ │ ├─> Drawing      sequence values, locks <────┤
@@ -259,6 +259,11 @@ impl Transaction {
     /// It will commit only if `holder` still has the `locks`.
     pub fn set_locks(&mut self, (holder, locks): (Option<u64>, Vec<Lock>)) {
         (self.program.lock_holder, self.program.held_locks) = (holder, locks);
+    }
+
+    /// Keeps it at or after a position. Unlike the connection's last position, this holds when a copy has stalled.
+    pub fn stay_after(&mut self, after: Option<Position>) {
+        self.demands.read.freshness = self.demands.read.freshness.and(Freshness { max_lag: None, after });
     }
 
     /// Its request id, with the first statement that the id stands for.

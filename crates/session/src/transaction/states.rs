@@ -1,19 +1,20 @@
 //! The states that a transaction passes through while its calls are executed, and the transitions between them. The
 //! parent module has the diagram.
 
+mod confirming;
+
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Position, encoding};
-use tidemark_core::{
-    CopiesRead, Finished, Freshness, LockerId, Outcome, ReadRequest, Refusal, Reliance, Request, RowUses, Wait,
-};
+use tidemark_base::{Fragment, Moment, Position, Stop, encoding};
+use tidemark_core::{Finished, Outcome, ReadRequest, Refusal, Request, RowUses, Wait};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
 use tidemark_sql::activity::{Errand, ErrandsDone};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
 
+use self::confirming::Confirming;
 use super::drawing::Shortfalls;
 use super::interactive::{Interactive, shows_rows};
 use super::local::{Classify, LocalResult};
@@ -51,11 +52,6 @@ pub struct Running(Execution);
 
 /// It names something that this node does not know. The node gets a moment to reach the present before that is believed.
 pub struct CatchingUp(Execution);
-
-/// A statement that can write has failed on this node, or has changed nothing. Such a statement must see all that any site has
-/// acknowledged. So the leader is asked for a position that is recent enough for these reads, and the transaction runs again, and
-/// stays, at or after that.
-pub struct Confirming(Execution, CopiesRead);
 
 /// It has run on this node. Only the leader knows whether its request id has been used, and only it can use the id up.
 pub struct CheckingRequestId {
@@ -187,17 +183,9 @@ impl Job for Running {
 impl Running {
     pub fn resume(mut self, result: LocalResult) -> State {
         match result {
-            LocalResult::Ran { report, receipt, rights, is_fruitless_write } => {
-                let Transaction { has_seen_present, confirmed_reads, interactive, .. } = &*self.0.transaction;
-                // A turn comes from the leader too, and its clock may be standing still for this block.
-                let is_at_turn =
-                    interactive.as_ref().is_some_and(|it| it.has_had_turn) && receipt.went_back_for.is_none();
-                if is_fruitless_write {
-                    let mut reads = confirmed_reads.clone();
-                    let has_read_more = interactive.as_ref().is_some_and(|it| reads.merge(it.copies_read()));
-                    if has_read_more || !has_seen_present && !is_at_turn {
-                        return State::Confirming(Confirming(self.0, reads));
-                    }
+            LocalResult::Ran { report, receipt, rights, is_fruitless_write, copies_read } => {
+                if let Some(doubt) = self.0.transaction.doubt(is_fruitless_write, &receipt, &copies_read) {
+                    return State::Confirming(Confirming(self.0, doubt));
                 }
                 self.0.is_fruitless_write = is_fruitless_write;
                 self.0.check_request_id(FinishedRun { report, receipt }, rights)
@@ -205,6 +193,12 @@ impl Running {
             LocalResult::NeedsLeader => self.0.send_to_leader(),
             LocalResult::NeedsValues(shortfalls) => self.0.draw(shortfalls),
             LocalResult::MayBeOutOfDate => State::CatchingUp(CatchingUp(self.0)),
+            LocalResult::Stopped(Stop::NotOwned(_)) | LocalResult::StoppedUnlessRepeat(Stop::NotOwned(_))
+                if let Some(doubt) = self.0.transaction.doubt_of_owner() =>
+            {
+                State::Confirming(Confirming(self.0, doubt))
+            }
+            LocalResult::Stopped(stop) => State::refused(Refusal::Stopped(stop)),
             LocalResult::StoppedUnlessRepeat(stop) => {
                 self.0.ask_if_repeat(Some(Cause::Refused(Refusal::Stopped(stop))))
             }
@@ -230,29 +224,6 @@ impl CatchingUp {
         let ReadRequest { previous, .. } = &mut self.0.transaction.demands.read;
         *previous = position.map_or(*previous, |position| position.max(*previous));
         State::Running(Running(Execution { has_caught_up: true, ..self.0 }))
-    }
-}
-
-impl Confirming {
-    pub fn request(&self, locker: Option<LockerId>) -> Request {
-        let reliance = Some(Box::new(Reliance { reads: self.1.clone(), locker }));
-        Request { is_under_way: self.0.transaction.has_answered(), reliance, ..request_for(&Program::empty()) }
-    }
-
-    pub fn resume(mut self, submission: Submission) -> State {
-        let transaction = &mut *self.0.transaction;
-        let present = match submission.outcome {
-            _ if submission.was_cancelled => return State::failed(errors::cancelled()),
-            Outcome::Finished(finished) => finished.position,
-            Outcome::Refused(refusal) => return State::refused(refusal),
-            Outcome::Unknown => return State::refused(Refusal::Unreachable(transaction.location.site)),
-        };
-        // Unlike the connection's last position, this holds when a copy has stalled.
-        let freshness = &mut transaction.demands.read.freshness;
-        *freshness = freshness.and(Freshness { max_lag: None, after: Some(present) });
-        (transaction.has_seen_present, transaction.confirmed_reads) = (true, self.1);
-        transaction.restart_from(present);
-        State::Running(Running(self.0))
     }
 }
 
@@ -463,6 +434,7 @@ impl Drawing {
             asking.supply.get_or_insert_default().locks.push((call, result.has_succeeded, ended));
         }
         transaction.set_locks(held);
+        transaction.stay_after(result.taken_at);
         result.taken_at.inspect(|&position| transaction.restart_from(position));
         self.resume(Vec::new(), &LastValues::default())
     }
@@ -512,8 +484,7 @@ impl Validating {
             Ok(Verdicts { position, failure }) => {
                 self.execution.doubted_failure = self.execution.doubted_failure.take().or(failure);
                 // A run that a stalled copy sent back would not find the verdicts, and would ask for them again.
-                let freshness = &mut self.execution.transaction.demands.read.freshness;
-                *freshness = freshness.and(Freshness { max_lag: None, after: Some(position) });
+                self.execution.transaction.stay_after(Some(position));
                 self.execution.transaction.restart_from(position);
                 return State::Running(Running(self.execution));
             }

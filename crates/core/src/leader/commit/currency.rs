@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Fragment, Keys, LayoutId, Mode, Moment, Position, SiteId, Tick};
+use tidemark_base::{Fragment, Keys, LayoutId, Mode, Moment, Position, SiteId, Summary, Tick};
 use tidemark_wire::promises::Fence;
 
 use super::environment::{Arrival, Environment, rows_at};
@@ -55,20 +55,14 @@ impl Currency {
         clock_stopped_at: Option<Arrival>,
     ) -> (Tick, BTreeSet<SiteId>) {
         let arrival = env.arrival_of(it);
+        // Under a lease the clock could not follow a writer's answer.
+        let wants_present = it.wants_present && clock_stopped_at.is_none();
         // Sites that stay with a stalled one have chosen to go on writing at an old position.
-        let goes_on_stale = !context.plan.settings.leave_behind;
+        let goes_on_stale = !context.plan.settings.leave_behind && !wants_present;
         if goes_on_stale && arrival.tick.since(at) > context.plan.lag(context.site) + context.tuning.timeouts.stall / 2
         {
             return (at, BTreeSet::new());
         }
-        // No other site can have a later version of a row that this writes, since that would have had to read this one.
-        // A deletion at a later position has no bearing on a new row's number.
-        // A block that lost at a `FOR UPDATE` had not come to its writes yet.
-        let is_written = |keys| {
-            let Keys::One(key) = keys else { return false };
-            let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
-            ran.writes.get(key).is_some() || is_deletions_key(key) || rehearsed.any(|row| row == key)
-        };
         // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
         let leased_at = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some());
@@ -91,31 +85,39 @@ impl Currency {
             }
         }
         for (fragment, summary, keys) in own_reads.chain(blocks_reads) {
-            let table = fragment.table;
-            if table.layout < LayoutId::PRIVATE
-                || context.holding(fragment).is_none_or(|holding| matches!(holding.mode, Mode::Own | Mode::Report))
-                || context.plan.declares_late(table.layout)
-            {
+            let (table, mode) = (fragment.table, context.holding(fragment).map_or(Mode::Own, |holding| holding.mode));
+            let is_waived = mode == Mode::Report || context.plan.declares_late(table.layout);
+            if table.layout < LayoutId::PRIVATE || mode == Mode::Own || is_waived && !wants_present {
                 continue;
             }
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
                 let assurance = env.contacts.assurance_from(writer, it.arrived);
-                let is_late =
-                    assurance.is_some_and(|it| it.late.contains(&table.layout)) && !keys.is_some_and(is_written);
+                let is_late = assurance.is_some_and(|it| it.late.contains(&table.layout))
+                    && !keys.is_some_and(|keys| is_written(it, ran, keys));
                 // Every later write that bears on the read waits for this site.
                 let floor = match assurance {
+                    _ if is_waived => None,
                     Some(assurance) if is_late => watched_after(assurance, table, summary),
                     _ if goes_on_stale => continue,
                     _ => assurance.map(|it| it.floor),
                 };
                 let (is_assured, began) = (assurance.is_some(), leased_at.unwrap_or(arrival));
                 let (mut needed, mut is_known) = (past_answers(env.contacts, writer, floor), true);
+                // An assurance that came after the transaction may have a floor that the clocks take for its future.
+                if let Some(floor) = floor.filter(|&floor| floor >= needed && leased_at.is_none()) {
+                    needed = needed.max(floor.min(env.contacts.known_answered(writer, began.moment)).next());
+                }
                 let mark = env.pending.frontier.promises(writer).marks.late;
                 let below = leased_at.is_none().then_some(needed.max(at));
                 let is_in_sight = || has_all_below(context, &env.pending.frontier, writer, fragment, below);
-                if floor.is_none() && !is_in_sight() && must_ask(context, env, writer, is_assured, began.moment) {
+                let is_excused = || {
+                    is_away(context, env, writer, is_assured, began.moment)
+                        && (goes_on_stale || outlasts(context, &env.pending.frontier, writer, fragment, summary))
+                };
+                if floor.is_none() && !is_in_sight() && !is_excused() && !trusts_wall_clocks() {
                     let answered = env.contacts.answered_through(now, writer, began.moment);
+                    let answered = answered.map(|it| if mode == Mode::Report { it.any } else { it.for_writers });
                     let expected = || (needed + env.contacts.time_to_ask(writer)).max(at.next());
                     (needed, is_known) = (answered.map_or_else(expected, Tick::next), answered.is_some());
                     // A turn is not worth giving up for an earlier one.
@@ -143,6 +145,23 @@ impl Currency {
     }
 }
 
+/// No other site can have a later version of a row that a run writes, since that would have had to read this one.
+/// A deletion at a later position has no bearing on a new row's number.
+/// A block that lost at a `FOR UPDATE` had not come to its writes yet.
+fn is_written(it: &Transaction, ran: &Ran, keys: Keys) -> bool {
+    let Keys::One(key) = keys else { return false };
+    let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
+    ran.writes.get(key).is_some() || is_deletions_key(key) || rehearsed.any(|row| row == key)
+}
+
+fn trusts_wall_clocks() -> bool {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::TrustWallClocks.is_planted() {
+        return true;
+    }
+    false
+}
+
 /// Whether each write of `writer` to `fragment` is either in the copy and below `tick`, or behind a fence that stops a reader.
 /// There is no `tick` under a lease, whose request has found that out for the writes before it.
 fn has_all_below(
@@ -153,26 +172,40 @@ fn has_all_below(
     tick: Option<Tick>,
 ) -> bool {
     let (promises, present) = (frontier.promises(writer), frontier.present());
-    let is_marked = promises.late.contains_key(&fragment)
-        || context.holding(fragment).is_some_and(|holding| holding.marked_writers.contains(&writer));
     let is_ahead = |fence: &Fence| fence.start >= present && fence.spans.iter().any(|it| it.fragment() == fragment);
     // A clock that follows this site's has not reached such a fence either.
     let follows = || !frontier.has_late_lane() && context.placement().upstream(writer).contains(&context.site);
-    !is_marked
+    !is_marked(context, frontier, writer, fragment)
         && tick.is_none_or(|tick| {
             promises.marks.late.next() < tick && (!promises.fences.iter().any(is_ahead) || follows())
         })
 }
 
-/// Whether only `writer` can say how far it had answered when a transaction `came`, and is there to say it.
-fn must_ask(context: &Context, env: &Environment, writer: SiteId, is_assured: bool, came: Moment) -> bool {
-    #[cfg(debug_assertions)]
-    if crate::Mistake::TrustWallClocks.is_planted() {
-        return false;
-    }
-    // Bookings go on while another site replaces its leader, whose first assurance takes a round trip more than its first echo.
+fn is_marked(context: &Context, frontier: &Frontier, writer: SiteId, fragment: Fragment) -> bool {
+    frontier.promises(writer).late.contains_key(&fragment)
+        || context.holding(fragment).is_some_and(|holding| holding.marked_writers.contains(&writer))
+}
+
+/// Whether such a read is promised to go on while `writer` is lost: it needs no mark, or witnesses can carry that.
+/// Any other needs the writer's stream in any case, so it may as well need its answer.
+fn outlasts(
+    context: &Context,
+    frontier: &Frontier,
+    writer: SiteId,
+    fragment: Fragment,
+    read: Option<&Summary>,
+) -> bool {
+    let promises = frontier.promises(writer);
+    let terms = promises.late.get(&fragment);
+    let is_witnessed = terms.is_none_or(|it| it.summary.as_ref().zip(read).is_some_and(|(it, read)| it.covers(read)));
+    !is_marked(context, frontier, writer, fragment) || promises.panel.is_some() && is_witnessed
+}
+
+/// Whether `writer` may not be there to say how far it had answered when a transaction `came`.
+fn is_away(context: &Context, env: &Environment, writer: SiteId, is_assured: bool, came: Moment) -> bool {
+    // A new leader's first assurance takes a round trip more than its first echo.
     let since = if is_assured { env.now } else { came - context.tuning.timeouts.silence };
-    !env.contacts.has_been_silent(env.now, since, writer)
+    env.contacts.has_been_silent(env.now, since, writer)
 }
 
 /// The tick of the last write to any of `keys` up to the tick `through`, if the copy is complete that far and can tell.

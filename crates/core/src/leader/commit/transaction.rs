@@ -54,6 +54,8 @@ pub(in crate::leader) struct Transaction {
     pub is_retry: bool,
     pub awaits_standby: bool,
     pub reliance: Option<Box<Reliance>>,
+    /// Its client allows no lag, so it must also see the answered writes that nobody waits for.
+    pub wants_present: bool,
     /// See [`crate::Request::lease`].
     pub lease: Duration,
     /// See [`crate::Request::yields`].
@@ -127,6 +129,7 @@ impl Transaction {
             is_retry: request.is_retry,
             awaits_standby: request.awaits_standby,
             reliance: request.reliance,
+            wants_present: request.freshness.wants_present(),
             lease: request.lease.unwrap_or_default(),
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),
             deferred: Vec::new(),

@@ -9,15 +9,22 @@ use std::time::Duration;
 use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::message::{Ping, Reply};
 
-use super::{Contacts, Questions};
+use super::{Answered, Contacts, Questions};
 use crate::site::Frontier;
 
 /// The transactions that come within this time share a question.
 const INTERVAL: Duration = Duration::from_millis(5);
 
 impl Contacts {
-    /// No write that `writer` had answered by `moment` is above this tick. If it has yet to say, it is asked.
-    pub fn answered_through(&mut self, now: Moment, writer: SiteId, moment: Moment) -> Option<Tick> {
+    /// As far as `writer` has said, none of its writes that others' writers may read was answered by `moment` above this tick.
+    pub fn known_answered(&self, writer: SiteId, moment: Moment) -> Tick {
+        let Some(answered) = self.sites.get(&writer).map(|it| &it.questions.answered) else { return Tick(0) };
+        let first = answered.get(answered.partition_point(|&(by, _)| by < moment));
+        first.or(answered.back()).map_or(Tick(0), |(_, it)| it.for_writers)
+    }
+
+    /// How far `writer` had answered by `moment`. If it has yet to say, it is asked.
+    pub fn answered_through(&mut self, now: Moment, writer: SiteId, moment: Moment) -> Option<Answered> {
         let Questions { answered, asked_at } = &self.watch(now, writer).questions;
         let tick = answered.get(answered.partition_point(|&(by, _)| by < moment)).map(|&(_, tick)| tick);
         let (is_asked, due) = (*asked_at >= moment, *asked_at + INTERVAL);
@@ -56,7 +63,8 @@ impl Contacts {
         let answered = &mut self.contact(site).questions.answered;
         while answered.pop_front_if(|(by, _)| *by < long_ago).is_some() {}
         if answered.back().is_none_or(|&(last, _)| last < by) {
-            answered.push_back((by, ping.answered_through.unwrap_or(ping.time)));
+            answered
+                .push_back((by, Answered { for_writers: ping.answered_through.unwrap_or(ping.time), any: ping.time }));
         }
     }
 }

@@ -141,3 +141,30 @@ fn a_holder_that_begins_to_read_a_summary_misses_no_change_of_it() -> Script {
     }
     cluster.finish().map(drop)
 }
+
+/// TOP's stream still comes, while each site takes the other to be out of reach. So the sell-out waits for nobody.
+fn misses_of_a_silent_writers_sell_out() -> Result<usize, Violation> {
+    let mut cluster = start_late()?;
+    let (top, low, wall) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0], EPOCH + cluster.now() + millis(1000));
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
+    cluster.inject(Fault::SlowSite(TOP, millis(200)))?;
+    cluster.run_for(millis(6000))?;
+    cluster.inject(Fault::SlowSite(LOW, millis(1700)))?;
+    cluster.run_for(millis(1200))?;
+    let Outcome::Finished(sold_out) = cluster.write(top, add(&cluster, -1))? else { panic!("TOP needs no other site") };
+    let bookings = [booking_if_room(&cluster), booking(&cluster, "LOW", "notes")].map(|it| cluster.submit(low, it));
+    let mut misses = 0;
+    for id in bookings {
+        let outcome = cluster.await_outcome(id?)?;
+        misses += usize::from(matches!(outcome, Outcome::Finished(it) if it.position < sold_out.position));
+    }
+    cluster.finish().map(|_| misses)
+}
+
+#[test]
+fn no_booking_misses_the_sell_out_of_a_silent_writer_whose_clock_is_ahead() -> Script {
+    assert_eq!(misses_of_a_silent_writers_sell_out()?, 0);
+    #[cfg(debug_assertions)]
+    assert!(tidemark_core::Mistake::TrustWallClocks.plant(misses_of_a_silent_writers_sell_out)? > 0);
+    Ok(())
+}
