@@ -63,14 +63,6 @@ impl Currency {
         {
             return (at, BTreeSet::new());
         }
-        // No other site can have a later version of a row that this writes, since that would have had to read this one.
-        // A deletion at a later position has no bearing on a new row's number.
-        // A block that lost at a `FOR UPDATE` had not come to its writes yet.
-        let is_written = |keys| {
-            let Keys::One(key) = keys else { return false };
-            let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
-            ran.writes.get(key).is_some() || is_deletions_key(key) || rehearsed.any(|row| row == key)
-        };
         // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
         let leased_at = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some());
@@ -101,8 +93,8 @@ impl Currency {
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
                 let assurance = env.contacts.assurance_from(writer, it.arrived);
-                let is_late =
-                    assurance.is_some_and(|it| it.late.contains(&table.layout)) && !keys.is_some_and(is_written);
+                let is_late = assurance.is_some_and(|it| it.late.contains(&table.layout))
+                    && !keys.is_some_and(|keys| is_written(it, ran, keys));
                 // Every later write that bears on the read waits for this site.
                 let floor = match assurance {
                     _ if is_waived => None,
@@ -123,10 +115,7 @@ impl Currency {
                     is_away(context, env, writer, is_assured, began.moment)
                         && (goes_on_stale || outlasts(context, &env.pending.frontier, writer, fragment, summary))
                 };
-                let must_ask = floor.is_none() && !is_in_sight() && !is_excused();
-                #[cfg(debug_assertions)]
-                let must_ask = must_ask && !crate::Mistake::TrustWallClocks.is_planted();
-                if must_ask {
+                if floor.is_none() && !is_in_sight() && !is_excused() && !trusts_wall_clocks() {
                     let answered = env.contacts.answered_through(now, writer, began.moment);
                     let answered = answered.map(|it| if mode == Mode::Report { it.any } else { it.for_writers });
                     let expected = || (needed + env.contacts.time_to_ask(writer)).max(at.next());
@@ -154,6 +143,23 @@ impl Currency {
         unheard.extend(unassured);
         (awaited, unheard)
     }
+}
+
+/// No other site can have a later version of a row that a run writes, since that would have had to read this one.
+/// A deletion at a later position has no bearing on a new row's number.
+/// A block that lost at a `FOR UPDATE` had not come to its writes yet.
+fn is_written(it: &Transaction, ran: &Ran, keys: Keys) -> bool {
+    let Keys::One(key) = keys else { return false };
+    let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
+    ran.writes.get(key).is_some() || is_deletions_key(key) || rehearsed.any(|row| row == key)
+}
+
+fn trusts_wall_clocks() -> bool {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::TrustWallClocks.is_planted() {
+        return true;
+    }
+    false
 }
 
 /// Whether each write of `writer` to `fragment` is either in the copy and below `tick`, or behind a fence that stops a reader.
