@@ -312,7 +312,7 @@ impl Engine {
             guarded: unit.guarded,
             chances: unit.chances,
             reads_clock: unit.reads_clock,
-            passes_clock: unit.passes_clock,
+            passes_clock: unit.passes_clock || unit.reads_clock && unit.passes_computed_column,
             clock_orders: unit.clock_orders,
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,

@@ -298,7 +298,10 @@ impl Sequence {
             let mut ranges = self.blocks.iter().chain(&self.reserves).map(|&(_, block)| self.range(block));
             ranges.all(|(first, last)| !(first..=last).contains(&highest)).then(|| self.real(highest))
         } else {
-            self.undrawn(site, Some(self.floor)).last().map(|block| block.last)
+            // It may have drawn by other steps than today's.
+            let from = self.rising(self.floor.value) + i128::from(self.floor.is_called);
+            let ranges = self.ranges_of(site).into_iter().map(|(first, last)| (first.max(from), last.min(highest)));
+            ranges.rev().find(|(first, last)| first <= last).map(|(_, last)| self.real(last))
         };
         last.map(|value| Counter { value, is_called: true })
     }

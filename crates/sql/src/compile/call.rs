@@ -10,7 +10,7 @@ use tidemark_value::{
 use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::{self, signature};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Callee, ClockUse, Expr};
+use crate::plan::{Callee, Expr};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{Call, Expr as Written, Name};
 use crate::system;
@@ -88,8 +88,7 @@ impl Compiler<'_> {
             self.unit.callees.len() - 1
         });
         self.volatile_calls += usize::from(function.volatile);
-        self.unit.passes_clock |=
-            self.unit.reads_clock && ClockUse::of(arguments.iter(), None, |_| false) == ClockUse::Yes;
+        self.note_clock_in_arguments(&arguments);
         self.outlines.may_draw = true;
         self.uses.calls += 1;
         self.uses.reads += usize::from(!function.volatile);

@@ -29,7 +29,7 @@ pub struct ClockOrder {
 }
 
 impl ClockUse {
-    /// The columns that the `values` read are followed into the sources of their `query`, unless that has been planned.
+    /// The columns that the `values` read are followed into the sources of their `query`.
     /// A slot `is_given` if something outside the query has computed it.
     pub fn of<'plan>(
         values: impl Iterator<Item = &'plan Expr>,
@@ -70,9 +70,7 @@ fn origins(slot: Slot, query: &Select) -> Vec<(&Expr, Option<&Select>)> {
     let keys = grouping.clone().flat_map(|it| &it.keys).filter(|key| key.1 == slot).map(|key| &key.0);
     let totalled = grouping.flat_map(|it| &it.aggregates).filter(|it| it.result == slot).flat_map(|it| &it.arguments);
     let mut found = Vec::from_iter(keys.chain(totalled).map(|value| (value, Some(query))));
-    let Source::Unplanned(sources) = &query.source else { return found };
-    let Some(joined) = sources.list.iter().find(|it| it.row.contains(&slot)) else { return found };
-    let (Part::Source(source), column) = (&joined.part, slot - joined.row.start) else { return found };
+    let Some((source, column)) = source_of(slot, query) else { return found };
     match source {
         Source::Select(inner) => found.extend(inner.outputs.get(column).map(|it| (it, Some(&**inner)))),
         Source::Stored(stored) if let Data::Select(inner) = &stored.statement => {
@@ -83,4 +81,18 @@ fn origins(slot: Slot, query: &Select) -> Vec<(&Expr, Option<&Select>)> {
         _ => {}
     }
     found
+}
+
+/// The source of `query` that fills `slot`, and with which of its columns.
+fn source_of(slot: Slot, query: &Select) -> Option<(&Source, usize)> {
+    let (source, row) = match &query.source {
+        Source::Unplanned(sources) => {
+            let joined = sources.list.iter().find(|it| it.row.contains(&slot))?;
+            let Part::Source(source) = &joined.part else { return None };
+            (source, &joined.row)
+        }
+        Source::Join(inputs) => inputs.iter().find(|it| it.row.contains(&slot)).map(|it| (&it.source, &it.row))?,
+        source => (source, &query.row),
+    };
+    row.contains(&slot).then(|| (source, slot - row.start))
 }

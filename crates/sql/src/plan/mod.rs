@@ -179,6 +179,8 @@ pub struct Unit {
     pub reads_clock: bool,
     /// Whether it gives a user's function an argument that is computed from the clock.
     pub passes_clock: bool,
+    /// Whether it gives one a column of a query, which may hold the time.
+    pub passes_computed_column: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     /// Whether it cancels statements or ends connections.

@@ -136,19 +136,26 @@ fn takes_owner_from_clock(write: &Write, plan: &Plan) -> bool {
     };
     let written = write.reaches.iter().filter(|reach| reach.is_written);
     let mut tests = Vec::from_iter(written.flat_map(|reach| reach.by_rows.iter().chain([&reach.by_values])));
+    // The slots that other queries fill from the clock.
+    let mut timed = Vec::new();
     while let Some(test) = tests.pop() {
+        let use_by = |value, query| ClockUse::of([value].into_iter(), query, |slot| timed.contains(&slot));
         match test {
             Test::Among(choice) => choices.push(choice),
             // A function may well ask of each owner whether it is open now.
-            Test::Holds(condition) if ClockUse::of([condition].into_iter(), None, |_| false) == ClockUse::Yes => {
-                return true;
-            }
+            Test::Holds(condition) if use_by(condition, None) > ClockUse::IfFunctionsDo => return true,
             Test::All(inner) | Test::Any(inner) => tests.extend(inner),
-            Test::ForSomeRow(rows) => tests.push(&rows.test),
+            Test::ForSomeRow(each) => {
+                let columns = each.slots.iter().zip(&each.rows.outputs);
+                let found = Vec::from_iter(columns.filter(|it| use_by(it.1, Some(&each.rows)).holds_in(plan)));
+                timed.extend(found.iter().map(|it| *it.0));
+                tests.push(&each.test);
+            }
             _ => {}
         }
     }
-    ClockUse::of(choices.into_iter().map(|(Choice::One(it) | Choice::AnyOf(it))| it), None, |_| false).holds_in(plan)
+    let owners = choices.into_iter().map(|(Choice::One(it) | Choice::AnyOf(it))| it);
+    ClockUse::of(owners, None, |slot| timed.contains(&slot)).holds_in(plan)
 }
 
 /// Unlike a random one, such an order is the same for all of a site's rows, even if it is worked out for each of them.

@@ -115,12 +115,18 @@ impl Compiler<'_> {
         Ok(())
     }
 
+    pub fn note_clock_in_arguments(&mut self, arguments: &[Expr]) {
+        let is_given = |slot| slot >= self.planning.first_slot && self.column_at(slot).is_none();
+        let uses = ClockUse::of(arguments.iter(), None, is_given);
+        self.unit.passes_clock |= uses == ClockUse::Yes;
+        self.unit.passes_computed_column |= uses == ClockUse::IfStatementDoes;
+    }
+
     fn note_order_by_clock(&mut self, select: &Select) {
         let keys = select.sort.iter().map(|key| &select.outputs[key.index]);
         let is_given = |slot| slot < select.first_slot && self.column_at(slot).is_none();
         let counts = select.limit.iter().chain(&select.offset);
-        // A function's LIMIT is often its argument, and hardly ever the time.
-        let uses = ClockUse::of(keys, Some(select), is_given).max(ClockUse::of(counts, Some(select), |_| false));
+        let uses = ClockUse::of(keys.chain(counts), Some(select), is_given);
         if let Some(outline) =
             self.outlines.get(select.outline).filter(|it| uses != ClockUse::No && !it.tables.is_empty())
         {
