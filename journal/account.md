@@ -51,7 +51,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | L47 | fixed | in part: built again once the row is mended (engine/indexes.rs); CREATE INDEX still fails only for its site's first rows |
 | L20, J37 | no fix possible | by argument only: the count of calls depends on PostgreSQL's own plan |
 | J61 | fixed | many_deferred_keys_refuse_promised_rows.py; very wide keys, or a statement that also changes parents, can still reach the limit |
-| J65 | open | two_right_statements_are_refused.py, no fix tried; the MATERIALIZED case did not reproduce in three forms |
 | change_of_lanes_ends_last_lease (seed 38, --mixed --unique) | fixed | a_last_try_keeps_its_lease_although_its_table_is_chosen_for_the_late_lane, seen to fail without the fix |
 | restored_ids_are_put_in_doubt | fixed | tests/defects/takeover/restored_ids_are_put_in_doubt.py |
 | second_loss_puts_ids_in_doubt | fixed | tests/defects/takeover/second_loss_puts_ids_in_doubt.py |
@@ -284,7 +283,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | backup_without_port_leaves_out_its_copies, L10 | fixed | its script; half_reseeded_copy_keeps_out_saved_writes; the_last_survivor_can_be_backed_up_... in sessions/retirement.rs |
 | retire --backup URL: two lost writers | fixed | two_lost_members_lose_saved_writes, member_lost_amid_gathering_loses_saved_writes |
 | retire --backup URL: a copy being reseeded, dropped or filled | fixed in part | half_reseeded_copy_keeps_out_saved_writes, dropped_copy_keeps_out_saved_writes. Filled: allowed, not tried. Open with no script: a dropped copy that the port had stopped sending to; a fork |
-| third_loss_keeps_out_groups_saved_writes | open | script in open.txt; the argument is in its journal entry |
 | lead: a mend is overwritten if the lost port's clock was ahead | fixed | mend_loses_to_port_whose_clock_was_ahead. Before the fix it failed on a second bug (a closed copy taken for open), also fixed |
 | a request again after `restore URL --without` | fixed | request_repeats_after_restore_without_its_port |
 | unfinished_restore_takes_writes, L28 | fixed | its script |
@@ -320,12 +318,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | swapped_tables_cursor_is_refused_at_node_behind | fixed | its script |
 | a format 10 backup with a NaN does not restore on d253b174 | fixed | `a_backup_spells_out_a_nan_only_once_no_node_can_go_back`; the bits are kept from format 11 on |
 | note_of_counter_copies_the_schema | fixed | `a_note_of_a_counter_leaves_the_schema_where_it_is`; the remaining cost is in the journal |
-| heir_without_parents_cannot_load_children | open | from the lead on `retire --backup`; a plain key shows it too. A refusal, no loss; the script also checks the way round |
 | member_rebuilt_from_log_makes_wrong_majority | fixed | its script; a cached log entry is checked before it is sent |
-| slow_uplink_stops_plain_bookings | open | its script; two fixes given up on paper, see its journal entry |
-| exact_reader_misses_write_of_silent_writer (L27) | open | its script; no fix built; asking only for exact readers is left to try |
-| exact_reader_misses_write_at_handover (L27) | open | its script; no fix built |
-| max_lag_zero_misses_write_behind_fast_clock (L27) | open | its script; no fix built, needs a new message |
 | reseeded_holder_reuses_versions | fixed | `tests/defects/disks/reseeded_holder_reuses_versions.py` |
 | rolled_back_holder_lacks_filled_rows | fixed | `tests/defects/disks/rolled_back_holder_lacks_filled_rows.py` |
 | rolled_back_holder_never_gets_schema | fixed | `tests/defects/disks/rolled_back_holder_never_gets_schema.py` |
@@ -346,7 +339,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | load_cannot_move_sequence_at_plain_site, load_sends_children_before_parents, load_stores_blank_lines_of_one_column | fixed | their scripts |
 | set_config_in_with_is_dropped_in_silence, aggregates_and_empty_paths_differ, failed_portal_takes_back_earlier_answer | fixed | their scripts |
 | float_prints_other_last_digit, view_only_role_is_refused_for_port | open | their scripts; no fix built |
-| third_try_is_refused_at_busy_site, long_block_turn_misses_its_row, caught_error_costs_block_its_turn | open | their scripts; no fix tried. The first is a regression |
 | seeds 970001908, 970002298 and 970004534 | open | last-seeds.md; they cost only time |
 | J5, J38 | open | Reproduced with three nodes on one core (journal/overload-on-one-core.md). Four causes fixed: free_rows_hold_the_clock, refusals_starve_accepted_work, overloaded_leader_hands_over, starved_probe_refuses_request (unit tests). It recovers in 2 to 6 s. Left: overloaded_site_gets_others_refused, in open.txt |
 | J40, J41, J50 | open | 55T01 and 55T02 with no fault were reproduced under overload: overloaded_site_gets_others_refused. The first setups were not rerun |
@@ -363,7 +355,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | closed_table_gaps | fixed | unfinished_restore_takes_writes.py |
 | time_amid_ddl_holds_whole_history | fixed | script of that name |
 | request_repeats_on_rows_from_format_10 | no fix possible | no survivor has the id in format 10; script in open.txt |
-| backup_prefers_dropped_copy | open | changed by reading to rank by record_of_dropped; never run, and no script |
 | second_loss_drops_first_ports_backup | fixed | tests/defects/backups/second_loss_drops_first_ports_backup.py; see journal/bugs/second_loss_drops_first_ports_backup.md |
 | second_loss_leaves_out_first_ports_ids | fixed | tests/defects/backups/second_loss_leaves_out_first_ports_ids.py; see journal/bugs/second_loss_leaves_out_first_ports_ids.md |
 | late_last_writes_are_left_out | fixed | tests/defects/backups/late_last_writes_are_left_out.py; see journal/bugs/late_last_writes_are_left_out.md |
@@ -377,12 +368,10 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | joining_port_blocks_retire_with_backup | fixed | tests/defects/backups/joining_port_blocks_retire_with_backup.py; see journal/bugs/joining_port_blocks_retire_with_backup.md |
 | lead: deletions in a gap of the backup | fixed | same path as pruned_backup_drops_last_deletions; a real gap was not staged |
 | lead: only C named, B's last writes left out | fixed | every site gathered together is extracted; tested for ids (second_loss_leaves_out_first_ports_ids), and for last writes only after the gathering (second_loss_loads_each_backup_once) |
-| ids without a provenance confirmed after an abandoned backup; second loss before format 11; orphans among rows as gathered | open | by reading, no script; "Left" in the journal entries |
 | repeat_overtakes_handover_to_cut_off_heir | fixed | takeover/ script of that name, restaged by turns |
 | early_repeat_at_heir_doubles_group_write | fixed | takeover/ script. A repeat that conflicts in no row can still overtake a first try in flight; see its journal entry |
 | old_disk_ignores_added_port | fixed | disks/ script |
 | old_disk_does_not_ask_added_holder | fixed | disks/ script |
-| old_disk_and_file_ignore_added_port | open | New, in open.txt. Nothing on the machine names the port, so no wait rules the sale out; stopping afterwards was not tried |
 | accepted_loss_leaves_gap_in_copy | fixed | By the fix of rolled_back_holder_skips_updates; disks/ script kept |
 | port_added_again_on_empty_disks_hangs | fixed | placement/ script |
 | repeat_of_restored_id_awaits_absent_standby | fixed | takeover/ script |
@@ -412,3 +401,76 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | dump_makes_second_identity_of_owned_sequence, sequence_owned_across_schemas_spoils_dump, pg_dump_refuses_union_view_after_added_column | fixed | their scripts |
 | seed 980004668 | fixed | the check's error: check_keeps_write_that_only_undone_copy_got |
 | leads: `import` of the highest int4 id exhausts the sequence; a dumped counter after INCREMENT and MAXVALUE were changed | open | each seen by an independent test of clients, with no script |
+| two_right_statements_are_refused (J65) | fixed | its script, schema_changes_under_open_cursor.py, sessions/early_draws.rs |
+| each_samples_by_clock_in_other_shapes | fixed | its script, with four more shapes. Some shapes are left by reading, and are in the README |
+| refused_id_stops_shared_connection_for_good | fixed | its script |
+| other_request_at_member_is_told_it_ran | fixed | the same bug as long_request_takes_other_sites_id; its script passes with that fix |
+| cursor_and_record_errors_differ | open | its script. A renamed or a new table is now refused; the three uses of records are left |
+| hidden_row_that_names_absent_port_shows | open | new; its script; no fix built |
+| flat_union_of_64_is_too_complex | open | new; its script; no fix built |
+| new_copy_needs_validate_constraint, one_role_holds_memory_for_messages | open | their scripts; no new attempt |
+| lead: dumped counter after INCREMENT and MAXVALUE were changed | fixed | dumped_sequence_is_behind_after_new_increment.py |
+| `each` takes the clock through an argument or a column | fixed | each_takes_clock_at_second_hand.py. By reading, an owner through a UNION, a FULL JOIN, a window or recursion is left; see the README |
+| lead: `import` of the highest int4 id exhausts the sequence | not a bug | it repeats, but no int4 follows that id, and the error says how to widen the sequence |
+| max_lag_zero_misses_write_behind_fast_clock | fixed, up to a transaction's first answer | its script |
+| later_query_misses_write_behind_fast_clock | open | its script; two fixes given up on paper |
+| exact_reader_misses_write_at_handover | fixed | its script |
+| exact_reader_misses_write_of_silent_writer | fixed, but for eager and carried copies | its script; `no_booking_misses_the_sell_out_of_a_silent_writer_whose_clock_is_ahead` |
+| slow_uplink_stops_plain_bookings | no fix possible | the argument in its journal entry |
+| fast_clock_moves_time_for_good | no fix possible | the argument in its journal entry |
+| lock_holder_misses_earlier_holders_commit | fixed | its script |
+| locking_function_finds_nothing_on_old_view | fixed | its script |
+| set_constraints_fails_on_old_view | fixed | its script |
+| write_in_block_is_refused_for_scope_on_old_view | fixed | its script |
+| A site that has lost updates of an eager copy answers with the old rows (now `rolled_back_holder_reads_stale_eager_copy`) | fixed | Its script: DEFECT before, OK after, also with `lazy` |
+| `old_disk_and_file_ignore_added_port` | fixed | Its script, also with TLS. With a third port that the site knows, it was not reproduced |
+| `old_disk_serves_under_old_schema` (new) | fixed | Its script: DEFECT before, OK after |
+| `holder_rolled_back_soon_after_handover_keeps_gap` (new) | fixed | Its script |
+| `rolled_back_holder_feed_skips_inherited_changes` (new) | fixed | Its script |
+| `rolled_back_standby_lacks_request_ids` (new) | fixed | Its script |
+| `unfilled_copy_keeps_out_backup` (new) | fixed | Its script, also with `url`. By reading, a copy with part of a fill or reseed still counts as torn, and keeps a backup's folder out |
+| `rolled_back_survivor_blocks_lost_ports_backup` (new) | fixed | Its script. A survivor that may have written the rows must still catch up |
+| `rolled_back_site_saves_no_more` (new, the rest of that) | open | Its script and journal entry. `status` reports it |
+| `feed_hides_change_of_key_before_its_commit` (was part of `feed_by_seq_misses_what_takes_no_number`) | fixed | Its script: DEFECT before, OK after |
+| The rest of `feed_by_seq_misses_what_takes_no_number` | open | Its journal entry: no fix is possible for columns and other histories. Nothing stored marks a change of key before format 11 |
+| `accepted_loss_stops_site_for_good` | open | No new attempt. Its journal entry has a failed one, and why a site cannot go on by itself |
+| `rotation_keeps_change_from_site` | open | Not attempted: it needs a new signed digest of the control log |
+| `retire_stops_at_array_foreign_key` (new) | fixed | Its script says OK |
+| `rolled_back_holder_keeps_out_saved_writes` (new, loss) | open | No time for a fix or a refusal. Script and journal entry |
+| `only_folder_is_taken_for_another` (new) | open | Not attempted. Script and journal entry |
+| `preview_promises_copy_that_is_empty` (new) | open | Not attempted. Script and journal entry |
+| old_id_is_confirmed_without_its_rows | fixed | its script, which fails without the fix |
+| lost_heir_keeps_out_rest_of_table | fixed | its script, which fails without the fix |
+| retire_opens_orphans | fixed | its script, which fails without the fix |
+| second_loss_in_format_10_skips_backup | fixed | its script, which fails without the fix |
+| third_loss_keeps_out_groups_saved_writes | fixed | its script, which fails without the fix |
+| third_loss_after_copy_was_taken_back | fixed | its script, which fails without the fix |
+| outrun_dropped_copy_keeps_out_saved_writes | fixed | its script, which fails without the fix |
+| dotted_table_is_left_out_of_retire | fixed | its script, which fails without the fix |
+| lost_heir_takes_last_writes_along | fixed | its script, which fails without the fix |
+| lost_heirs_progress_blocks_reload | fixed | its script, which fails without the fix |
+| lost_heirs_mends_are_no_mends | fixed | its script, which fails without the fix |
+| heir_lost_amid_gathering_drops_saved_writes | fixed | its script, which fails without the fix |
+| heir_without_parents_cannot_load_children | fixed | its script; in format 11 only |
+| accept_from_other_folder_undoes_deletion | fixed | its script; the other folder is refused |
+| manual_restores_node_into_wrong_folder | fixed | the manual; its script follows it |
+| backup_prefers_dropped_copy (04c2e82b) | fixed | a simulator test in dropped_copies.rs, which fails with the change taken out |
+| forked_copies_keep_out_saved_writes | open | script in open.txt; continuing the copy mixed the two histories |
+| an id without provenance at an heir with a node of d253b174, or beside a copy that lags since before that id | open | by reading, no script; "Left" in old_id_is_confirmed_without_its_rows.md |
+| a folder backup made by an heir that had loaded part of a table | open | by reading, no script; the rest is left out and its ids stay in doubt |
+| third_try_is_refused_at_busy_site | fixed | its script; simulator `a_long_last_try_that_holds_up_many_commits_without_the_site` |
+| caught_error_costs_block_its_turn | fixed | its script |
+| long_block_turn_misses_its_row | fixed | its script |
+| given_id_repeats_version_at_other_owner, within a site or at a holder | fixed | `given_id_ignores_known_deletion.py` |
+| given_id_repeats_version_at_other_owner, at a site with no copy or cut off | no fix possible | its journal entry; its script still fails |
+| given_id_repeats_version_at_other_owner, from a sequence after the option is off, or across unequal floors | open | by reading; its journal entry |
+| long_request_takes_other_sites_id (also other_request_at_member_is_told_it_ran) | fixed | its script |
+| rewrite_lowers_versions_of_long_insert | fixed | its script |
+| early_repeat_of_block_commits_as_sold_out | fixed | its script |
+| refusal_under_savepoint_forgets_standby | fixed | its script |
+| moved_row_repeats_version_after_second_loss | fixed | its script |
+| seeds 970002298, 970004534 | not reproduced | both pass before these fixes, as does a directed script; the suspected cause is unchanged (`journal/last-seeds.md`) |
+| block_without_turn_keeps_losing | open | narrowed for rows that are only read; DDL and blocks that outlast a turn are as before |
+| function_is_shown_value_that_view_masks | fixed | its script; the fix of view_only_role_is_refused_for_port that caused it is undone |
+| retire_turns_off_accepts_ids, fruitless_block_commits_under_used_id | fixed | their scripts |
+| retired_port_sells_after_rotation | open | its script; a fix is left to try |

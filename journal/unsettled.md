@@ -18,3 +18,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - `retire C D --backup URL --accept --timeout 60` ran out of time at "Opening the rows" in two clusters at once, on a machine with a load near 300. Later runs ended, and no log was kept.
 - **`every_promise_holds_while_fences_open_and_close` fails on an overloaded machine**: once at a load of 200, and six of twelve runs failed or did not end at a load of 500. At ordinary loads on a busy machine it passed 30 times of 30. `status` never showed an open fence, and none was standing at the end. Either no late lane was chosen in the 12 s before the reads begin, or `status` was too slow to see it.
 - `a_group_that_has_lost_two_members_...` of `torn_groups.rs` looks for a stage that lasts about a second. At a load of 500 it missed it once. It needs a state that holds still.
+- A site that has written nothing stops with "has later data" if its disk goes back across a lost port's retirement, or across an `apply` as a group's member. An independent test saw it.

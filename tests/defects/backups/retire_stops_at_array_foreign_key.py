@@ -24,4 +24,7 @@ with cluster("[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 5 }\nB.C =
     must(folder, "backup", saved := f"{folder}/../saved"), must(folder, "fault", "kill", "B")
     runs = [tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--lost", "--backup", saved, "--accept") for _ in range(2)]
     write = patiently(sites["A"], "DELETE FROM boxes WHERE port = 'B'", 5)
-verdict(write != 1, f"the runs exit with {[it.returncode for it in runs]}, and a write gets {write}.{runs[0].stderr.partition('error:')[2]}")
+verdict(
+    write != 1,
+    f"the runs exit with {[it.returncode for it in runs]}, and a write gets {write}.{runs[0].stderr.partition('error:')[2]}",
+)

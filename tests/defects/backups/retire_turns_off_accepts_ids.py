@@ -26,10 +26,15 @@ with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     for name, (_, now) in TABLES.items():
         run("A", f"ALTER TABLE {name} SET (tidemark.accepts_ids = {now})")
     fault(folder, "kill", "B")
-    if (done := tidemark(folder, "retire", "B", "--heir", "A", "--yes", *LOST, "--backup", f"{folder}/../saved", "--accept")).returncode:
+    if (
+        done := tidemark(folder, "retire", "B", "--heir", "A", "--yes", *LOST, "--backup", f"{folder}/../saved", "--accept")
+    ).returncode:
         failed(done.stderr[-400:])
     seen = {
-        name: [patiently(sites["A"], it) for it in (f"SELECT port FROM {name} WHERE port = 'B'", f"INSERT INTO {name} VALUES (-1, 'A')")]
+        name: [
+            patiently(sites["A"], it)
+            for it in (f"SELECT port FROM {name} WHERE port = 'B'", f"INSERT INTO {name} VALUES (-1, 'A')")
+        ]
         for name in TABLES
     }
     verdict(seen != {name: [[("B",)], 1 if now == "on" else "0A000"] for name, (_, now) in TABLES.items()}, seen)

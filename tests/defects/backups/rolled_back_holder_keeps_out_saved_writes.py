@@ -23,7 +23,10 @@ ROWS = "SET tidemark.max_lag = 0; SELECT n FROM slots WHERE port = 'B' ORDER BY 
 
 with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     a, disk = sites["A"], sites["A"]["nodes"][0]["data_dir"]
-    sql(b := connect(sites["B"]), "CREATE TABLE slots (port text, n int, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY)")
+    sql(
+        b := connect(sites["B"]),
+        "CREATE TABLE slots (port text, n int, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY)",
+    )
     sql(b, "INSERT INTO slots VALUES ('B', 0), ('B', 1)")
     patiently(a, ROWS) == [(0,), (1,)] or not_staged("A lacks the rows")
     time.sleep(1), must(folder, "fault", "kill", "A"), shutil.copytree(disk, f"{folder}/old"), must(folder, "fault", "start", "A")

@@ -38,11 +38,16 @@ with cluster(CLUSTER) as (_, sites):
         sql(a, f"GRANT EXECUTE ON FUNCTION {head} TO clerk")
     sql(a, "INSERT INTO calls VALUES ('A', 7, 'A', '17'), ('A', 8, 'C', 'SECRET')")
     patiently(sites["C"], "INSERT INTO embargoes VALUES ('C', true)") == 1 or not_staged("there is no embargo")
-    sql(clerk := connect(sites["A"], user="clerk", password="only-the-view"), "SET tidemark.max_lag = 0; SET statement_timeout = '3s'")
+    sql(
+        clerk := connect(sites["A"], user="clerk", password="only-the-view"),
+        "SET tidemark.max_lag = 0; SET statement_timeout = '3s'",
+    )
     first = attempt(clerk, "SELECT voyage FROM masked WHERE port = 'A' AND tells(ref) AND is_seven(voyage)")
     second = attempt(clerk, "SELECT voyage FROM open WHERE port = 'A' AND spins(ref)")
     try:
         third = sql(clerk, "SELECT voyage FROM masked WHERE port = 'A' AND ref::int = 17 AND voyage + 0 = 7")
     except psycopg2.Error as error:
         third = str(error).splitlines()[0]
-verdict("SECRET" in str(clerk.notices), f"the query gets {first} with {clerk.notices}; the loop gets {second}; the cast gets {third}")
+verdict(
+    "SECRET" in str(clerk.notices), f"the query gets {first} with {clerk.notices}; the loop gets {second}; the cast gets {third}"
+)

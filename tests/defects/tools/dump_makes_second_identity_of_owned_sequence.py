@@ -15,7 +15,9 @@ from defaults import cluster, connect, not_staged, sql, verdict
 
 
 def identities():
-    return subprocess.run(["pg_dump", sites["A"]["dsn"]], capture_output=True, text=True, check=True).stdout.count("ADD GENERATED")
+    return subprocess.run(["pg_dump", sites["A"]["dsn"]], capture_output=True, text=True, check=True).stdout.count(
+        "ADD GENERATED"
+    )
 
 
 with cluster("[sites]\nA = 1\n") as (_, sites):
@@ -26,4 +28,7 @@ with cluster("[sites]\nA = 1\n") as (_, sites):
     count = identities()
     sql(a, "DROP SEQUENCE t_id_seq")
     identities() == 1 or not_staged("the control failed")
-verdict(count != 1 or kinds != [("a",)], f"the dump makes the column an identity {count} times, and the old sequence's deptype is {kinds}")
+verdict(
+    count != 1 or kinds != [("a",)],
+    f"the dump makes the column an identity {count} times, and the old sequence's deptype is {kinds}",
+)

@@ -25,5 +25,8 @@ def exit_code(query):
 with cluster("[sites]\nA = 1\n") as (_, sites):
     a = connect(sites["A"])
     exit_code("SELECT * FROM a") == 0 or not_staged("the control failed")
-    codes = [exit_code(it) for it in ("SELECT * FROM a UNION ALL SELECT * FROM b", "TABLE a", "SELECT * FROM (SELECT x.*, 2 * id FROM a x) s")]
+    codes = [
+        exit_code(it)
+        for it in ("SELECT * FROM a UNION ALL SELECT * FROM b", "TABLE a", "SELECT * FROM (SELECT x.*, 2 * id FROM a x) s")
+    ]
 verdict(any(codes), f"pg_dump failed, or its view has other rows: {codes}")

@@ -17,4 +17,7 @@ with cluster("[sites]\nA = 1\n") as (_, sites):
     told = attempt(a, "CREATE SEQUENCE far OWNED BY s.t.b")
     dump = subprocess.run(["pg_dump", sites["A"]["dsn"]], capture_output=True, text=True, check=True).stdout
 "s.near OWNED BY s.t.a" in dump or not_staged("the control failed")
-verdict("public.far OWNED BY s.t.b" in dump, f"it gave {told}, and the dump has {[it for it in dump.splitlines() if 'far OWNED BY' in it]}")
+verdict(
+    "public.far OWNED BY s.t.b" in dump,
+    f"it gave {told}, and the dump has {[it for it in dump.splitlines() if 'far OWNED BY' in it]}",
+)
