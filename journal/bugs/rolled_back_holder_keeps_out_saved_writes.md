@@ -1,11 +1,13 @@
-# A holder on an old disk keeps a lost port's saved writes out (open)
+# A holder on an old disk kept a lost port's saved writes out
 
-**Who found it.** An independent test of the fixes to retirements.
+**Found by** an independent attempt to break the fixes for old disks. Before those, this retirement was refused.
 
-**How it shows.** A holder is back on a disk from before an `apply` that gave it one more copy, and the owner is lost before the reseed. `retire --backup URL` keeps its other copy as "older", and loads none of the later writes. Before [another fix](rolled_back_survivor_blocks_lost_ports_backup.md), this retirement was refused.
+**How it showed.** A holder went back to before an `apply`, and the owner was lost. After `retire --backup URL`, a deleted row was back and an inserted one was gone.
 
-**Cause.** By reading, `Inbox::stream_end` [reports none of the stream](unfilled_copy_keeps_out_backup.md) for all copies, also those that are exact up to the old place.
+**Cause.** A copy that awaits its reseed says that it is complete through no position. `note_copies` skipped such copies, so no last writes were extracted for it. The first guess, the stream's end, was wrong.
 
-**Why it is open.** Neither a fix nor a refusal has been tried. The copies that the old disk had should report their real end, but a `StreamEnd` has one for all.
+**Fix.** Such a copy counts as one that may end anywhere.
 
-**Test.** `tests/defects/disks/rolled_back_holder_keeps_out_saved_writes.py`, which is expected to fail.
+**Cost.** More of the backup is extracted beside a copy that is being filled.
+
+**Test.** The script of this name.

@@ -31,7 +31,7 @@ with cluster("[sites]\nA = 3\n", "--memory", "256") as (folder, sites):
     leading = leader(folder, "A", site["nodes"])
     follower = next(node for node in site["nodes"] if node != leading)
     first = {name: begin(follower, name) for name in BLOCKS}
-    fault(folder, "partition", follower["name"])
+    fault(folder, "partition", follower["name"], "rest")
     sql(connect_node(site, leading), "UPDATE seats SET free = 1")
     for name in BLOCKS:
         sql(begin(leading, name), "COMMIT")

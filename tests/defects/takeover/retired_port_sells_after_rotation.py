@@ -6,6 +6,7 @@ Cause: the signature was shown only after TLS, and neither side trusts the other
 Right outcome: its node exits with status 3. C, which has only missed the rotation, goes on. With `control` nothing is rotated.
 """
 
+import shutil
 import signal
 import subprocess
 import sys
@@ -27,6 +28,8 @@ with Deployed(BIN, CLUSTER + '[settings]\nadmin_sites = ["A"]\n') as it:
         failed(done.stdout[-400:])
     it.stop("A-1", "B-1", "C-1", how=signal.SIGKILL)
     resolved = open(f"{it.operator}/resolved-cluster.toml").read()
+    # The clients of C and D have missed the rotation too.
+    it.operator = shutil.copytree(it.operator, f"{it.tmp}/old-operator")
     for step in [] if "control" in sys.argv else ["trust", "switch", "shut", "finish"]:
         words = ["deploy", it.file(resolved), "--out", f"{it.tmp}/prod", "--rotate", step, "--unchecked"]
         subprocess.run([BIN, *words], check=True, capture_output=True)
