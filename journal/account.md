@@ -436,7 +436,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | `accepted_loss_stops_site_for_good` | open | No new attempt. Its journal entry has a failed one, and why a site cannot go on by itself |
 | `rotation_keeps_change_from_site` | open | Not attempted: it needs a new signed digest of the control log |
 | `retire_stops_at_array_foreign_key` (new) | fixed | Its script says OK |
-| `rolled_back_holder_keeps_out_saved_writes` (new, loss) | open | No time for a fix or a refusal. Script and journal entry |
 | `only_folder_is_taken_for_another` (new) | open | Not attempted. Script and journal entry |
 | `preview_promises_copy_that_is_empty` (new) | open | Not attempted. Script and journal entry |
 | old_id_is_confirmed_without_its_rows | fixed | its script, which fails without the fix |
@@ -474,3 +473,5 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | function_is_shown_value_that_view_masks | fixed | its script; the fix of view_only_role_is_refused_for_port that caused it is undone |
 | retire_turns_off_accepts_ids, fruitless_block_commits_under_used_id | fixed | their scripts |
 | retired_port_sells_after_rotation | open | its script; a fix is left to try |
+| rolled_back_holder_keeps_out_saved_writes, each_takes_owner_from_clock_in_from | fixed | their scripts |
+| each_refuses_price_as_of_now | open | its script; a regression |

@@ -56,6 +56,18 @@ a port cut off for 6 s, and a port killed for 3 s. In the first run of `d253b174
 | `orm` bookings' retries, as a count | 5,581, 5,409, 5,519 | **8,155, 8,235, 8,036** |
 | bookings refused under the faults, as a count | 31,646, 32,257, 30,834 | 32,220, 30,845, 31,619 |
 
+`91cf2b43` has the last change to the product. It was timed at peak for 12 s, and for 30 s with a leader killed and a port each cut off, paused and killed.
+In its third run the host kept the cores waiting, for 94 s. No run had a stale plan or a broken invariant. The `orm` style was not timed again.
+
+| ms | `d253b174` | `91cf2b43` |
+| --- | --- | --- |
+| a booking's p50 | 3.9, 3.7, 3.6 | 4.0, 4.4, 3.8 |
+| its p99 | 10.3, 10.8, 9.7 | 11.1, **12.9**, 11.0 |
+| its p99.9 | 16.7, 17.8, 16.3 | 21.1, 19.4, **37.7** |
+| a replan's p99 | 560, 563, 570 | 562, 557, 565 |
+| a booking's mean under the faults | 93, 93, 100 | **122**, 106, 121 |
+| bookings refused under the faults, as a count | 37,240, 36,958, 37,792 | 37,486, 37,373, 37,835 |
+
 ## Changed tests, as judged by readers who had not written them
 
 The Rust ones were only read. All were found as strict, the changes to `roles.rs`, `scope.rs` and `detours.rs` among them, but for these:
@@ -89,9 +101,12 @@ The Rust ones were only read. All were found as strict, the changes to `roles.rs
 | `replaced_rows.rs` | Weaker than it was, and than the core's own rule, which asks for an early row. No weaker than the promise, since a block has begun before it asks for a lease. The history does not say which rows were early, so it was left. |
 | `retiring.rs` | Slightly weaker. The excuse also covers a damaged store, but only at the look after 2 s: the node must still stop serving in the end, and its reads are judged. A gathering while the heir's leader lacks a view is now tried only without SQL. Its check of leftover copies is new. Both were left. |
 
+Nobody else has read two late changes. In `interruptions.rs` the operator now deletes the orphans that `retire --accept` names. In `moving.rs` the view that `pg_dump` must refuse now has a join, since the simpler one is dumped.
+A reader found that `was_undone`, in the simulator's `retiring.rs`, excuses any site that is no holder, and not only an undone copy.
+
 ## What has had no independent attempt to break it
 
-`3b184807`, `e371b138` and `e2e091c3` were read, and run only under general load. The commits after `102a396d`, which mend what the latest tests found, have had none. Nor have the fixes of `retire --backup` since `15dc0048`.
+`3b184807`, `e371b138` and `e2e091c3` were read, and run only under general load. `0c49256b`, `2112e658` and `d0338ad5` were only read. The attempt on `28fede20` did not end, and the changes after `3572b16b` have had none.
 Each attempt so far found a regression, so expect some there. Seed 731, "a block keeps losing", failed before `3b184807` and passes after it; it was not traced.
 
 ## A real upgrade

@@ -19,3 +19,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **`every_promise_holds_while_fences_open_and_close` fails on an overloaded machine**: once at a load of 200, and six of twelve runs failed or did not end at a load of 500. At ordinary loads on a busy machine it passed 30 times of 30. `status` never showed an open fence, and none was standing at the end. Either no late lane was chosen in the 12 s before the reads begin, or `status` was too slow to see it.
 - `a_group_that_has_lost_two_members_...` of `torn_groups.rs` looks for a stage that lasts about a second. At a load of 500 it missed it once. It needs a state that holds still.
 - A site that has written nothing stops with "has later data" if its disk goes back across a lost port's retirement, or across an `apply` as a group's member. An independent test saw it.
+- By reading, a restore assumes that versions grow more slowly than microseconds pass. A rewrite can now add 2^23 at once, so a second restore of one backup might repeat versions.
+- By reading, under `accepts_ids`, deleting a row that had moved to a higher floor lifts every owner's new rows by about 2^33. That may cancel the half step of `version_after_move`.
+- Seed 980000684 at `6da57b33` is one more holder that never catches up, with [the same tiny packets](last-seeds.md). Of those 10,000 seeds, one other failed, [by the check's error](bugs/check_keeps_write_that_only_undone_copy_got.md).
