@@ -3,7 +3,7 @@
 B is retired with Monday's backup, and accepted. Later C is lost too, and is retired without --backup at first. An administrator enters one
 row, and then gives the same backup.
 Severity: other (a needless refusal; its advice is to leave out --backup, which loses the rows, or to delete the mends).
-Promise: docs/lost-port.md, steps 4 and 5. A regression of f9de3f52: /work/old/before loads the rows.
+Promise: docs/lost-port.md, steps 4 and 5. A regression of f9de3f52: 6da57b33 loads the rows.
 Cause: `seems_loaded` (crates/tidemark/src/commands/retire/other_folders.rs) takes a raised `version_base` for a trace of this
 load, but the earlier retirement has raised it, for the whole table.
 Smallest fix: a run that removes the site notes in the folder each table's `version_base`, and `seems_loaded` compares with that.

@@ -1,7 +1,7 @@
 """`retire --lost --accept` can never finish if a foreign key has an array column, even if no row is an orphan.
 
 Severity: hang. The lost port's rows stay closed to writers until the operator drops a valid key, which the error does not suggest.
-Promise: docs/lost-port.md, step 5. A regression of f9de3f52: /work/old/before finishes.
+Promise: docs/lost-port.md, step 5. A regression of f9de3f52: 6da57b33 finishes.
 Cause: crates/tidemark/src/commands/retire/orphans.rs (`Key::new` and `Key::query`) cast to `quoted(of.short_name())`, and an array's
 short name is its element's (crates/value/src/types.rs:249). So `int[]` gets 42846, and `text[]` is compared with a `text`.
 Smallest fix: append "[]" in both places if `of.element().is_some()`.

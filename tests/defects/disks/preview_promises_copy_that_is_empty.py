@@ -2,7 +2,7 @@
 
 A is back on a disk from before the `apply` that gave it the copy, and knows by then that it has nothing of it.
 Severity: other (consent to an irreversible step is asked on a wrong account; `--accept` then stops with "not what was shown at the start").
-Promise: docs/lost-port.md: `retire` first shows what would be lost. /work/old/before promises the copy too; 27617017 mends only the second account.
+Promise: docs/lost-port.md: `retire` first shows what would be lost. 6da57b33 promises the copy too; 27617017 mends only the second account.
 Cause: `Inbox::end` (crates/core/src/site/inboxes.rs:167) tells `lost.at_removal`, which is None until the writer has been removed.
 Smallest fix: give `LostRows::unfilled` in the status, and have the preview leave those holders out.
 With `control`, A keeps its own disk.

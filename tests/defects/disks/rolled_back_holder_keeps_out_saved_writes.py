@@ -3,7 +3,7 @@
 
 Severity: loss. A deleted row is back and an inserted one is gone. The rows are called "older", as any that the backup then completes.
 Promise: docs/continuous-backups.md: the heir gets the port's rows as of its last saved second. None of the three exceptions there applies.
-/work/old/before refuses this retirement and changes nothing (rolled_back_survivor_blocks_lost_ports_backup). Since 27617017 it ends with the loss.
+6da57b33 refuses this retirement and changes nothing (rolled_back_survivor_blocks_lost_ports_backup). Since 27617017 it ends with the loss.
 Cause, by reading: with `lost_rows`, `Inbox` (crates/core/src/site/inboxes.rs:163) offers all of the writer's copies with `StreamEnd::NOTHING`,
 unclean, and last updates at Position::MIN, also those that are exact up to the old disk's place in the stream.
 Smallest safe fix: for the copies that the old disk had under the same writer, tell the real `last_update` and end.

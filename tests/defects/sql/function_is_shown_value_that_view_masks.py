@@ -1,6 +1,6 @@
 """A role that may read only a view gets, in a notice, a value that the view masks by an outer join with a port that is not held.
 
-Severity: other (security). A regression of b47ac619: /work/old/before refuses the first two statements with 55T03, and calls no function on that row.
+Severity: other (security). A regression of b47ac619: 6da57b33 refuses the first two statements with 55T03, and calls no function on that row.
 Promise: docs/plans.md: no function can show a view's reader what it hides. docs/scope.md: a reader's functions rule out no row "if the view
 could show more by reading less".
 Cause: `reconsider` (crates/sql/src/run/reach.rs:155) lets `is_seven` rule out C. `is_guarding` is false for an outer join without a filter

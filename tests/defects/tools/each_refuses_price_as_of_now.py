@@ -1,6 +1,6 @@
 """`each` refuses a look-up such as `price(id, now())`, whose order does not go by the clock. Only its WHERE does.
 
-Severity: other (a needless 0A000). A regression of 98557287: /work/old/before runs all three. Its journal lists the first two as a cost.
+Severity: other (a needless 0A000). A regression of 98557287: 6da57b33 runs all three. Its journal lists the first two as a cost.
 Promise: docs/scope.md bars only an order or an owner that the clock gives.
 Cause: `samples` (crates/sql/src/run/parts.rs:162) suspects every argument in an ORDER BY once any call is given the time. `ClockUse::holds_in`
 (plan/clock_use.rs:55) suspects every function once any reads the clock.

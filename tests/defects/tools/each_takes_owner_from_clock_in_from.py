@@ -1,6 +1,6 @@
 """`each` still takes an UPDATE's owner from the clock, if that comes through a WITH or a subquery in FROM. Both owners or neither are written.
 
-Severity: wrong answer. /work/old/before has it too: 98557287 is incomplete.
+Severity: wrong answer. 6da57b33 has it too: 98557287 is incomplete.
 Promise: docs/scope.md: a statement may not "take an owner from the clock", and gets 0A000.
 Cause (by reading): `takes_owner_from_clock` (crates/sql/src/run/parts.rs:128) runs after planning, when `origins` (plan/clock_use.rs:73)
 follows no column into its source.
