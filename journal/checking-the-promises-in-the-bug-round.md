@@ -11,3 +11,5 @@ CI does not run these, and some had not been run since the default scope became 
 
 `carried.py` used to accept `55T03` at any time. It now does so only for the retired port's rows, once the retirement has begun.
 `roles_and_ports.py` also accepts `57014` for a dropped role's statement, which the manual promises.
+
+After the last change to the product, at `91cf2b43`, only `mixed_two_lanes`, `mixed_carried` and `verify` were run to their end. They passed, as did `tests/upgrade/from` with the real `d253b174`.

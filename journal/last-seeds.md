@@ -87,3 +87,13 @@ Of 4800 new seeds of ten kinds, three failed. Each costs only time, and none is 
 | `--carry` 970001908 | A plain read of a copy that was 13 s behind was made to wait. A reseed had brought prepared rows from within the tick of the copy's kept snapshot, and so just before it. The next reseed moved the gap's start back to them, where no snapshot is kept. The refusal is safe, and ends when the copy catches up. A first guess, that the holder keeps prepared rows which do not concern it, was wrong: the writer leaves those out. Why the holder had not heard of them before was not found. |
 | `--mixed --unique` 970002298 | A block that reads one row and then locks another lost twice at its FOR UPDATE. Its third COMMIT waited for the clock, which ended its lease. By the code, `Currency` takes each row that a lease queues for as written, and so asks less of the lease than of the COMMIT. 960013735 looks the same. That takes a group's row of a late table, which the COMMIT does not write, and a clock that trails. A script with such a row on a calm cluster kept its lease, and neither seed fails at `6da57b33`. So judging such a row both as written and as only read is untried. |
 | `--carry` 970004534 | The same block. Its third COMMIT had to wait for a fence's grants, and then for the clock. |
+
+## The search at `91cf2b43`
+
+Of the first 3,350 new seeds, three failed. **None has been traced**, so each may be the product's fault or the check's. At `6da57b33`, 990001490 fails, 990002375 passes, 990002488 passes.
+
+| seed | what the check said |
+| --- | --- |
+| `--reshape --retire` 990001490 | A write had waited for the standby, which lacks its row. 950020637, above, looks the same. |
+| `--upgrade` 990002375 | A request's answer is not that of the serial order. |
+| `--upgrade` 990002488 | A change of placement stays at `fill` after a minute with no fault. |
