@@ -21,18 +21,21 @@ pub struct Formats {
 }
 
 impl Format {
-    /// The last real one. A new cluster begins in it.
+    /// That of the release 9dc97aed.
     pub const ELEVEN: Self = Self(11);
 
+    /// The last real one. A new cluster begins in it.
+    pub const TWELVE: Self = Self(12);
+
     /// A made-up next format, with a log event and a stored field of its own. Only `tests/upgrade/run` builds it.
-    pub const REHEARSAL: Self = Self(12);
+    pub const REHEARSAL: Self = Self(13);
 }
 
 impl Formats {
     /// This program's.
     pub const KNOWN: Self = Self {
         oldest: Format(10),
-        newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format::ELEVEN },
+        newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format::TWELVE },
     };
 }
 

@@ -133,8 +133,9 @@ impl Frontier {
 
     /// The format in which a new site of this cluster may begin, for all that this one knows. A restored cluster has its backup's.
     pub fn format_on_offer(&self) -> Option<tidemark_base::Format> {
-        let is_blank = || self.is_new() && !self.changes.is_restored();
-        Some(tidemark_base::Format::ELEVEN).filter(|&it| self.changes.course.format >= it || is_blank())
+        let (is_blank, last) = (self.is_new() && !self.changes.is_restored(), tidemark_base::Format::TWELVE);
+        let format = if is_blank { last } else { self.changes.course.format.min(last) };
+        Some(format).filter(|&it| it >= tidemark_base::Format::ELEVEN)
     }
 
     pub fn has_late_lane(&self) -> bool {

@@ -190,6 +190,6 @@ fn a_folder_in_format_7_becomes_one_in_format_10_wherever_the_first_try_was_kill
         assert_eq!(std::fs::read_to_string(&file).unwrap(), raised);
         assert!(!folder.path().join("scratch-0").exists());
     }
-    std::fs::write(&file, in_format(12)).unwrap();
-    assert!(refusal(folder.path(), &identity()).starts_with("has data in format 12, from a later release"));
+    std::fs::write(&file, in_format(13)).unwrap();
+    assert!(refusal(folder.path(), &identity()).starts_with("has data in format 13, from a later release"));
 }
