@@ -11,36 +11,12 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::{
-    CatalogKeys, CatalogMark, Fragment, LayoutId, Mode, OwnerId, Placement, Position, Provenance, Scratch, SiteId,
-    Span, Summary, TableId,
+    CatalogKeys, CatalogMark, ClusterView, Fragment, LayoutId, OwnerId, Position, Provenance, Scratch, SiteId, Span,
+    Summary, TableId,
 };
 
 /// The reads and writes of one run. It sees its own writes.
-pub trait Access {
-    fn placement(&self) -> &Placement;
-
-    /// The site that this runs at.
-    fn site(&self) -> SiteId;
-
-    /// Whether this site holds these rows. That includes report copies, even for a transaction that may not read them: it must be
-    /// refused, and not see fewer rows.
-    fn holds(&self, fragment: Fragment) -> bool;
-
-    /// The owners whose rows of `table` it [holds](Self::holds), in the order of their names.
-    fn owners(&self, table: TableId) -> Vec<OwnerId> {
-        self.placement().owners().filter(|&owner| self.holds(Fragment { table, owner })).collect()
-    }
-
-    /// The one site whose advisory locks count for the whole cluster. There is none while a change of placement moves that role.
-    fn keeper_of_locks(&self) -> Option<Keeper> {
-        Some(Keeper { site: self.site(), turn: 0 })
-    }
-
-    /// Nothing newer may be stored.
-    fn format(&self) -> crate::Format {
-        crate::Formats::KNOWN.newest
-    }
-
+pub trait Access: ClusterView {
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop>;
 
     /// The first rows of `span` in `direction`: at most `limit`, and fewer if they are large. Only the part of the span
@@ -81,7 +57,7 @@ pub trait Access {
     }
 
     /// Where the row at `key` was last written or deleted. This is a read. A deletion is soon forgotten, unless the site
-    /// [may yet get older writes](Placement::may_get_last_writes).
+    /// [may yet get older writes](crate::Placement::may_get_last_writes).
     fn last_written(&mut self, key: &[u8]) -> Result<Option<Position>, Stop> {
         Ok(self.get(key)?.map(|row| row.position))
     }
@@ -226,37 +202,6 @@ pub trait Access {
     /// Sets which sites a snapshot does not wait for when it reads their rows, from here on.
     fn read_without(&mut self, _sites: Vec<SiteId>) {}
 
-    /// What [that](Self::read_without) was last given.
-    fn sites_away(&self) -> &[SiteId] {
-        &[]
-    }
-
-    /// Whether `fragment`, at this run's position, is what a lost site has left, and may disagree with its table's other fragments.
-    fn may_be_torn(&self, _fragment: Fragment) -> bool {
-        false
-    }
-
-    /// Whether this site can show `fragment` [without those sites](Self::read_without). If so, how many of their records
-    /// it has had. Of two holders, the one with more has the better copy.
-    fn remains_of(&self, _fragment: Fragment) -> Option<u64> {
-        None
-    }
-
-    /// Whether this site's copy of `fragment` has every write up to the run's position.
-    fn has_whole_copy(&self, _fragment: Fragment) -> bool {
-        false
-    }
-
-    /// Whether a survivor's write to rows of `owner` at `position` came after they were gathered from a lost site's holders.
-    fn follows_gathering(&self, _owner: crate::OwnerId, _position: Position) -> bool {
-        false
-    }
-
-    /// Whether a change of the schema would be in force everywhere from its own position on, as with one site and one lane.
-    fn is_schema_change_immediate(&self) -> bool {
-        false
-    }
-
     /// The changes to `fragment` that follow number `after_seq`, in commit order: at most `limit`, and fewer if they are
     /// large. This is a read of the whole fragment. It sees every change committed before this transaction's position,
     /// and none of the transaction's own.
@@ -280,15 +225,6 @@ pub trait Access {
     /// or with none, a place under a later schema. The run may have to wait for that, but keeps its position.
     fn is_beyond_feed(&mut self, _fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
         Ok(number.is_none())
-    }
-
-    /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
-    fn copy_state(&self, fragment: Fragment) -> Option<CopyState>;
-
-    /// The lane in which `writer` writes `fragment`, as this node last heard. `None` if this site has only one lane. This is
-    /// no read, and serves only to explain.
-    fn lane_terms(&self, _writer: SiteId, _fragment: Fragment) -> Option<LaneTerms> {
-        None
     }
 
     /// Accounts for computation; a unit is about 100 ns. Work that cannot be interrupted must be paid for before it is
@@ -532,30 +468,4 @@ pub enum Changes {
     Gone {
         through_seq: u64,
     },
-}
-
-/// How one writer writes one fragment, where sites have two lanes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum LaneTerms {
-    Early,
-    /// With the summary that it changes only behind a fence, if it has promised one.
-    Late(Option<Summary>),
-}
-
-/// One row of `tidemark.copies`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CopyState {
-    pub mode: Mode,
-    pub complete_through: Position,
-    pub lag_ms: u64,
-    /// The holders that would be eager peers of a write here, but are lost and have been suspended.
-    pub suspended: Vec<crate::SiteId>,
-}
-
-/// See [`Access::keeper_of_locks`].
-#[derive(Clone, Copy, Debug)]
-pub struct Keeper {
-    pub site: SiteId,
-    /// Tells this time that it has the role from an earlier one.
-    pub turn: u32,
 }

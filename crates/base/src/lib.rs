@@ -9,6 +9,7 @@ mod address;
 pub mod allocated;
 mod backup;
 mod catalog_reads;
+mod cluster_view;
 pub mod encoding;
 mod format;
 mod key;
@@ -27,12 +28,13 @@ mod summary;
 mod time;
 
 pub use access::{
-    Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, Fate, FunctionUses, Keeper, LaneTerms,
-    Operation, Page, RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
+    Access, CatalogUses, Change, Changes, Direction, Executor, Fate, FunctionUses, Operation, Page, RequestRecord, Row,
+    SchemaBarrier, Spill, Stop, Trace, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use backup::BackupSettings;
 pub use catalog_reads::{CatalogKeys, CatalogMark};
+pub use cluster_view::{ClusterView, CopyState, Keeper, LaneTerms};
 pub use format::{Format, Formats};
 pub use key::{Fragment, Keys, Span, TableId};
 pub use logging::{LoggedDuration, LoggedKinds};

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, Keeper, LaneTerms, Page, Placement,
-    Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, adapter,
+    Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fragment, Keeper, LaneTerms, Page,
+    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
@@ -130,7 +130,7 @@ impl<'a> Guard<'a> {
     }
 }
 
-impl Access for Guard<'_> {
+impl ClusterView for Guard<'_> {
     fn placement(&self) -> &Placement {
         self.inner.placement()
     }
@@ -151,6 +151,40 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.holds(fragment))
     }
 
+    fn may_be_torn(&self, fragment: Fragment) -> bool {
+        self.inner.may_be_torn(fragment)
+    }
+
+    fn remains_of(&self, fragment: Fragment) -> Option<u64> {
+        in_storage(|| self.inner.remains_of(fragment))
+    }
+
+    fn sites_away(&self) -> &[SiteId] {
+        self.inner.sites_away()
+    }
+
+    fn has_whole_copy(&self, fragment: Fragment) -> bool {
+        in_storage(|| self.inner.has_whole_copy(fragment))
+    }
+
+    fn follows_gathering(&self, owner: tidemark_base::OwnerId, position: Position) -> bool {
+        self.inner.follows_gathering(owner, position)
+    }
+
+    fn is_schema_change_immediate(&self) -> bool {
+        in_storage(|| self.inner.is_schema_change_immediate())
+    }
+
+    fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {
+        in_storage(|| self.inner.lane_terms(writer, fragment))
+    }
+
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
+        in_storage(|| self.inner.copy_state(fragment))
+    }
+}
+
+impl Access for Guard<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
         let row = in_storage(|| self.inner.get(key))?;
         self.note(key, row.as_ref());
@@ -277,26 +311,6 @@ impl Access for Guard<'_> {
         self.inner.fence_catalog_writes(are_fenced);
     }
 
-    fn may_be_torn(&self, fragment: Fragment) -> bool {
-        self.inner.may_be_torn(fragment)
-    }
-
-    fn remains_of(&self, fragment: Fragment) -> Option<u64> {
-        in_storage(|| self.inner.remains_of(fragment))
-    }
-
-    fn sites_away(&self) -> &[SiteId] {
-        self.inner.sites_away()
-    }
-
-    fn has_whole_copy(&self, fragment: Fragment) -> bool {
-        in_storage(|| self.inner.has_whole_copy(fragment))
-    }
-
-    fn follows_gathering(&self, owner: tidemark_base::OwnerId, position: Position) -> bool {
-        self.inner.follows_gathering(owner, position)
-    }
-
     fn allow_restored_row(&mut self) {
         self.inner.allow_restored_row();
     }
@@ -309,10 +323,6 @@ impl Access for Guard<'_> {
         in_storage(|| self.writable(true)?.hold_fragment(fragment))
     }
 
-    fn is_schema_change_immediate(&self) -> bool {
-        in_storage(|| self.inner.is_schema_change_immediate())
-    }
-
     fn version_bound(&mut self, fragment: Fragment, length: u64) -> u64 {
         in_storage(|| self.inner.version_bound(fragment, length))
     }
@@ -323,14 +333,6 @@ impl Access for Guard<'_> {
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         in_storage(|| self.inner.changes(fragment, after_seq, limit))
-    }
-
-    fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {
-        in_storage(|| self.inner.lane_terms(writer, fragment))
-    }
-
-    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
-        in_storage(|| self.inner.copy_state(fragment))
     }
 
     fn spend(&mut self, units: u32) -> Result<(), Stop> {

@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidemark_base::{Access, Changes, CopyState, Direction, Fragment, Page, Placement, PlacementSpec, Position};
+use tidemark_base::{
+    Access, Changes, ClusterView, CopyState, Direction, Fragment, Page, Placement, PlacementSpec, Position,
+};
 use tidemark_base::{Row, SiteId, Span, Stop};
 use tidemark_sql::{Engine, split};
 use tidemark_value::{Context, Timestamp, Value};
@@ -69,7 +71,7 @@ fn measure(name: &str, calls: u32, mut call: impl FnMut(u32) -> Vec<Vec<Value>>)
     println!("{name}: best {:?}, median {:?} (answer: {})", times[0], times[10], call(0)[0][0]);
 }
 
-impl Access for Rows {
+impl ClusterView for Rows {
     fn placement(&self) -> &Placement {
         &self.placement
     }
@@ -82,6 +84,12 @@ impl Access for Rows {
         true
     }
 
+    fn copy_state(&self, _: Fragment) -> Option<CopyState> {
+        None
+    }
+}
+
+impl Access for Rows {
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
         Ok(self.rows.get(key).cloned())
     }
@@ -127,10 +135,6 @@ impl Access for Rows {
 
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
         unreachable!("bookings and quotes read no feed")
-    }
-
-    fn copy_state(&self, _: Fragment) -> Option<CopyState> {
-        None
     }
 
     fn spend(&mut self, _: u32) -> Result<(), Stop> {

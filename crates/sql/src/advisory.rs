@@ -1,4 +1,4 @@
-//! Advisory locks, which exclude the other sessions of one site. Under the scope `all`, only [one site](Access::keeper_of_locks) gives any.
+//! Advisory locks, which exclude the other sessions of one site. Under the scope `all`, only [one site](tidemark_base::ClusterView::keeper_of_locks) gives any.
 //!
 //! A lock outlasts runs and transactions, so no run takes one. It asks its session to, as it asks for [values](crate::Draws), and
 //! the next run is told the result. Each session that holds any has one row, which lists them all and is changed only by a

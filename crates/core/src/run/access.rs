@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fate, Fragment, Keeper, Keys, LaneTerms, Mode,
-    OwnerId, Page, Placement, Position, Provenance, RequestRecord, Row, SchemaBarrier, Scratch, SiteId, Span, Spill,
-    Stop, Summary, Trace,
+    Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fate, Fragment, Keeper, Keys,
+    LaneTerms, Mode, OwnerId, Page, Placement, Position, Provenance, RequestRecord, Row, SchemaBarrier, Scratch,
+    SiteId, Span, Spill, Stop, Summary, Trace,
 };
 
 use super::memo::Scan;
@@ -13,7 +13,7 @@ use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BETWEEN_CHECKS,
 use crate::Version;
 use crate::rules::Read;
 
-impl Access for Run<'_> {
+impl ClusterView for Run<'_> {
     fn placement(&self) -> &Placement {
         self.rows.placement
     }
@@ -34,6 +34,60 @@ impl Access for Run<'_> {
         self.view.context.holding(fragment).is_some() || self.may_salvage(fragment)
     }
 
+    fn may_be_torn(&self, fragment: Fragment) -> bool {
+        self.placement().may_be_torn(fragment) || self.frontier.new_copies.was_torn(self.at, fragment.owner)
+    }
+
+    fn remains_of(&self, fragment: Fragment) -> Option<u64> {
+        let placement = self.placement();
+        let is_readable = match placement.is_sealed(fragment) {
+            true => self.may_salvage(fragment),
+            false => !self.frontier.new_copies.is_newer_than(self.at, fragment),
+        };
+        let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.is_sealed_site(site);
+        let away = placement.authors(fragment.owner).iter().filter(is_away).filter(|&&site| site != self.site());
+        // A writer that has settled leaves a dropped copy out of its later records.
+        let is_dropped = placement.is_leftover(self.site(), fragment);
+        let ends = away.map(|&site| self.frontier.stream_end(site));
+        let records = ends.map(|end| if is_dropped { end.record_of_dropped } else { end.record });
+        (is_readable && self.holds(fragment)).then(|| records.sum())
+    }
+
+    fn sites_away(&self) -> &[SiteId] {
+        &self.away
+    }
+
+    fn has_whole_copy(&self, fragment: Fragment) -> bool {
+        let span = fragment.span();
+        let read = Read { keys: Keys::Span(&span.start, &span.end), summary: None };
+        let holding = self.view.context.holding(fragment);
+        holding.is_some_and(|it| self.frontier.limits(self.placement(), it, read, self.at).next().is_none())
+    }
+
+    fn follows_gathering(&self, owner: OwnerId, position: Position) -> bool {
+        let was_torn = |at| self.frontier.new_copies.was_torn(at, owner);
+        was_torn(Position::MIN) && !was_torn(position)
+    }
+
+    fn is_schema_change_immediate(&self) -> bool {
+        self.frontier.changes.voters(self.placement()) == [self.site()]
+            && self.placement().site_count() == 1
+            && !self.frontier.has_late_lane()
+    }
+
+    fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {
+        let late = self.frontier.promises(writer).late.get(&fragment);
+        self.frontier
+            .has_late_lane()
+            .then(|| late.map_or(LaneTerms::Early, |late| LaneTerms::Late(late.summary.clone())))
+    }
+
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
+        self.view.copy_state(self.now, fragment)
+    }
+}
+
+impl Access for Run<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
         self.get_part(key, None)
     }
@@ -207,41 +261,6 @@ impl Access for Run<'_> {
         self.away = sites;
     }
 
-    fn may_be_torn(&self, fragment: Fragment) -> bool {
-        self.placement().may_be_torn(fragment) || self.frontier.new_copies.was_torn(self.at, fragment.owner)
-    }
-
-    fn remains_of(&self, fragment: Fragment) -> Option<u64> {
-        let placement = self.placement();
-        let is_readable = match placement.is_sealed(fragment) {
-            true => self.may_salvage(fragment),
-            false => !self.frontier.new_copies.is_newer_than(self.at, fragment),
-        };
-        let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.is_sealed_site(site);
-        let away = placement.authors(fragment.owner).iter().filter(is_away).filter(|&&site| site != self.site());
-        // A writer that has settled leaves a dropped copy out of its later records.
-        let is_dropped = placement.is_leftover(self.site(), fragment);
-        let ends = away.map(|&site| self.frontier.stream_end(site));
-        let records = ends.map(|end| if is_dropped { end.record_of_dropped } else { end.record });
-        (is_readable && self.holds(fragment)).then(|| records.sum())
-    }
-
-    fn sites_away(&self) -> &[SiteId] {
-        &self.away
-    }
-
-    fn has_whole_copy(&self, fragment: Fragment) -> bool {
-        let span = fragment.span();
-        let read = Read { keys: Keys::Span(&span.start, &span.end), summary: None };
-        let holding = self.view.context.holding(fragment);
-        holding.is_some_and(|it| self.frontier.limits(self.placement(), it, read, self.at).next().is_none())
-    }
-
-    fn follows_gathering(&self, owner: OwnerId, position: Position) -> bool {
-        let was_torn = |at| self.frontier.new_copies.was_torn(at, owner);
-        was_torn(Position::MIN) && !was_torn(position)
-    }
-
     /// A run commits only above all that it has seen. Another writer of a group's rows needs this site's mark to get that far,
     /// and that mark comes with the schema.
     fn follow_older_schemas(&mut self, barrier: SchemaBarrier) {
@@ -269,12 +288,6 @@ impl Access for Run<'_> {
         Ok(())
     }
 
-    fn is_schema_change_immediate(&self) -> bool {
-        self.frontier.changes.voters(self.placement()) == [self.site()]
-            && self.placement().site_count() == 1
-            && !self.frontier.has_late_lane()
-    }
-
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         self.read_changes(fragment, after_seq, limit)
     }
@@ -285,17 +298,6 @@ impl Access for Run<'_> {
 
     fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop> {
         self.find_last_change(fragment)
-    }
-
-    fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {
-        let late = self.frontier.promises(writer).late.get(&fragment);
-        self.frontier
-            .has_late_lane()
-            .then(|| late.map_or(LaneTerms::Early, |late| LaneTerms::Late(late.summary.clone())))
-    }
-
-    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
-        self.view.copy_state(self.now, fragment)
     }
 
     fn spend(&mut self, units: u32) -> Result<(), Stop> {

@@ -1,6 +1,6 @@
 //! Which fragments a run may read, and which it may write.
 
-use tidemark_base::{Access, Fragment, Holding, Loss, Mode, OwnerId, Stage, Stop, Withheld};
+use tidemark_base::{ClusterView, Fragment, Holding, Loss, Mode, OwnerId, Stage, Stop, Withheld};
 
 use super::{Discipline, Run, Usage};
 

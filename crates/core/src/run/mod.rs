@@ -30,7 +30,9 @@ mod unfinished_reseed;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Fragment, Keys, Moment, Position, SiteId, Stop, Workload, allocated};
+use tidemark_base::{
+    Access, ClusterView, Direction, Fragment, Keys, Moment, Position, SiteId, Stop, Workload, allocated,
+};
 
 pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;

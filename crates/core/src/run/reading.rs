@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Span, Stop, Summary,
+    Access, ClusterView, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Span, Stop, Summary,
 };
 
 use super::memo::Scan;

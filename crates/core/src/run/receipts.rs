@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Cut, Direction, Doubt, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance,
-    RequestRecord, SiteId, Span, Stop, Trace, adapter,
+    Access, ClusterView, Cut, Direction, Doubt, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position,
+    Provenance, RequestRecord, SiteId, Span, Stop, Trace, adapter,
 };
 use tidemark_wire::stream::Write;
 

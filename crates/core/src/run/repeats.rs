@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Access, Fate, Fragment, LayoutId, Mode, Position, Provenance, SiteId, Stop, Trace};
+use tidemark_base::{Access, ClusterView, Fate, Fragment, LayoutId, Mode, Position, Provenance, SiteId, Stop, Trace};
 
 use super::{FirstTry, GET_UNITS, Run};
 

@@ -1,6 +1,6 @@
 //! An engine on rows in memory, used as a client would use it.
 
-use tidemark_base::{Access, Scope, Stop};
+use tidemark_base::{ClusterView, Scope, Stop};
 use tidemark_sql::setting::SCOPE;
 use tidemark_sql::{Answer, Caller, Draws, Engine, Error, Guesses, Validation, ValidationStep, split, unbuilt_indexes};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Change, Changes, CopyState, Direction, Fragment, Ids, LaneTerms, Operation, OwnerId, Page, Placement,
-    PlacementSpec, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, Tick,
+    Access, Change, Changes, ClusterView, CopyState, Direction, Fragment, Ids, LaneTerms, Operation, OwnerId, Page,
+    Placement, PlacementSpec, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, Tick,
 };
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
@@ -151,7 +151,7 @@ impl Memory {
     }
 }
 
-impl Access for Memory {
+impl ClusterView for Memory {
     fn format(&self) -> tidemark_base::Format {
         self.format
     }
@@ -168,6 +168,17 @@ impl Access for Memory {
         self.copy_state(fragment).is_some()
     }
 
+    fn lane_terms(&self, _: SiteId, fragment: Fragment) -> Option<LaneTerms> {
+        self.lanes.get(&fragment.table.serial).cloned()
+    }
+
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
+        let mode = self.placement.holding(self.site, fragment)?.mode;
+        Some(CopyState { mode, complete_through: self.position(), lag_ms: 0, suspended: Vec::new() })
+    }
+}
+
+impl Access for Memory {
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
         self.read(Fragment::of(key))?;
         self.rows_read += usize::from(!Fragment::of(key).is_schema());
@@ -289,15 +300,6 @@ impl Access for Memory {
             return Ok(Changes::Gone { through_seq });
         }
         Ok(Changes::Found(first_page(feed.iter().skip(after_seq as usize).cloned(), limit)))
-    }
-
-    fn lane_terms(&self, _: SiteId, fragment: Fragment) -> Option<LaneTerms> {
-        self.lanes.get(&fragment.table.serial).cloned()
-    }
-
-    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
-        let mode = self.placement.holding(self.site, fragment)?.mode;
-        Some(CopyState { mode, complete_through: self.position(), lag_ms: 0, suspended: Vec::new() })
     }
 
     fn spend(&mut self, units: u32) -> Result<(), Stop> {

@@ -1,7 +1,7 @@
 //! Which rows a statement reads. That decides whom it waits for, so it is behaviour, and not only speed.
 
 use proptest::prelude::*;
-use tidemark_base::Access;
+use tidemark_base::ClusterView;
 
 use crate::database::Database;
 

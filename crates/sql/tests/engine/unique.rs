@@ -1,6 +1,6 @@
 //! `UNIQUE` that is added to a table whose rows are at several sites.
 
-use tidemark_base::Access;
+use tidemark_base::ClusterView;
 use tidemark_sql::{Validation, ValidationStep};
 
 use crate::database::Database;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Ids, Page, Placement, PlacementSpec, Position, Row, SchemaBarrier,
-    Scratch, SiteId, Span, Stop,
+    Access, Changes, ClusterView, CopyState, Direction, Fragment, Ids, Page, Placement, PlacementSpec, Position, Row,
+    SchemaBarrier, Scratch, SiteId, Span, Stop,
 };
 use tidemark_harness::Failure;
 use tidemark_sql::{Command, Engine, Error};
@@ -153,7 +153,7 @@ impl Memory {
     }
 }
 
-impl Access for Memory {
+impl ClusterView for Memory {
     fn placement(&self) -> &Placement {
         &self.placement
     }
@@ -166,6 +166,16 @@ impl Access for Memory {
         true
     }
 
+    fn is_schema_change_immediate(&self) -> bool {
+        true
+    }
+
+    fn copy_state(&self, _: Fragment) -> Option<CopyState> {
+        None
+    }
+}
+
+impl Access for Memory {
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
         Ok(self.rows.get(key).map(|it| self.row(it)))
     }
@@ -208,20 +218,12 @@ impl Access for Memory {
         Ok(())
     }
 
-    fn is_schema_change_immediate(&self) -> bool {
-        true
-    }
-
     fn last_change(&mut self, _: Fragment) -> Result<Option<(u64, Position)>, Stop> {
         Ok(Some((0, Position::MIN)))
     }
 
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
         Ok(Changes::Found(Page { rows: Vec::new(), is_full: false }))
-    }
-
-    fn copy_state(&self, _: Fragment) -> Option<CopyState> {
-        None
     }
 
     fn spend(&mut self, _: u32) -> Result<(), Stop> {
