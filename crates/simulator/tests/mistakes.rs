@@ -1,6 +1,8 @@
 //! Proof that the simulator can fail: each mistake that the core can be told to make is caught, and for what it is.
 #![cfg(debug_assertions)]
 
+mod search;
+
 use tidemark_core::Mistake;
 use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
@@ -432,8 +434,7 @@ fn check_runs(
     concerns: &[Concern],
 ) {
     let catch = |seed| mistake.plant(|| run_seed(seed)).err().filter(|it| concerns.contains(&it.violation.concern));
-    let mut tries = (1..=SEEDS_MAX).zip(seeds);
-    let (count, caught) = tries.find_map(|(count, seed)| Some((count, catch(seed)?))).expect("nothing caught it");
+    let (count, caught) = search::first_find(seeds.take(SEEDS_MAX), catch).expect("nothing caught it");
     println!("{mistake:?} is caught at try {count}, by {caught}");
     run_seed(caught.seed).unwrap();
 }

@@ -1,5 +1,7 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
+mod search;
+
 use tidemark_simulator::{
     Failure, Path, Report, run_carrying_seed, run_cursor_seed, run_even_seed, run_mixed_seed, run_mixed_unique_seed,
     run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed, run_upgrading_seed,
@@ -88,7 +90,7 @@ fn unique_indexes_hold_while_everything_changes() {
 #[test]
 fn the_rarest_paths_of_losses_and_of_unique_indexes_are_reached() {
     let reaches = |run_seed: fn(u64) -> Result<Report, Failure>, path| {
-        (0..1000).any(|seed| run_seed(seed).unwrap().coverage.count(path) > 0)
+        search::first_find(0..1000, |seed| (run_seed(seed).unwrap().coverage.count(path) > 0).then_some(())).is_some()
     };
     assert!(reaches(run_sudden_loss_seed, Path::LostAtFence));
     assert!(reaches(run_sudden_loss_seed, Path::LeftoverKept));
