@@ -1,12 +1,14 @@
-# A retired port that reaches nobody goes on giving advisory locks (open)
+# A retired port that reached nobody went on giving advisory locks
 
 **Who found it.** An independent reading of the manual's limits.
 
-**How it shows.** A gives the locks, is retired as lost, and is started again while it reaches no survivor. Both it and its heir give lock 1. That ends [once it reaches any site](retired_port_believes_no_survivor.md).
+**How it showed.** A gives the locks, is retired as lost, and is started again while it reaches no survivor. Both it and its heir gave lock 1.
 
-**Cause.** The site that gives the locks needs no other site's word.
+**Cause.** The site that gives the locks needed no other site's word.
 
-**Why it is open.** To A this is the same as an outage of its partner. A lease would end it, but then in a cluster of two the loss of either site would take every lock away, and refuse its holders' writes.
-That trades a failure in an ordinary outage for one that takes a false `--lost`, so it was not built. The port's sales and logins have no fix at all, since one that is cut off must go on (P46).
+**Fix.** A site that has restarted as a whole [takes no writes until it has heard](../whole-restarts.md), and a claim of a lock is a write.
 
-**Test.** `tests/defects/takeover/retired_port_keeps_advisory_lock.py`, which is expected to fail.
+**What is open.** A port that never stopped. To it this is the same as an outage of its partner, until [it reaches any site](retired_port_believes_no_survivor.md). A lease would end it, but would also stop
+the sales of every port that is cut off (P46). That trades a failure in an ordinary outage for one that takes a false `--lost`, so it was not built.
+
+**Tests.** `tests/defects/takeover/retired_port_keeps_advisory_lock.py`, and `retired_port_that_never_stopped_goes_on.py`, which is expected to fail.

@@ -10,6 +10,6 @@
 so that one gate holds reads and writes. A node that has stayed up is never held, so a failover does not wait.
 
 **Cost.** A site that restarts as a whole serves a round trip later, after the connections have been made. With a holder out of reach, it waits 0.9 s and five round trips.
-It then serves, as a site that is cut off must (P46). Nothing on its disks shows the loss, so that part has no fix.
+It then serves reads, and [writes go on waiting](../whole-restarts.md).
 
 **Test.** `tests/defects/disks/rolled_back_site_serves_before_asking.py`.

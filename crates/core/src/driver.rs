@@ -96,6 +96,8 @@ pub enum Input {
     Appoint(tidemark_base::Appointment),
     /// An operator wants writes to go on without this eager peer. Only a leader acts on it, and only while the peer is silent.
     Suspend(tidemark_base::SiteId),
+    /// An operator says that the site's disks are current and that it has not been retired, so it may take writes after a restart.
+    Resume,
     /// An operator wants this format in force. Only the leader of an admin site acts on it, and only if its program knows it.
     Upgrade(Format),
     /// Gets exactly one outcome, in [`Output::Answer`] or in [`Apply::outcomes`].

@@ -48,6 +48,7 @@ pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
+pub use node::clearance::explain_restart;
 pub use notary::{Notary, Seal};
 pub use read::{Answer, Attempt, Awaited, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
 pub use remains::advice_on_lost_disks;

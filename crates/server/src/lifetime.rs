@@ -41,7 +41,7 @@ struct StopSignals {
 
 impl Lifetime {
     /// Returns when the process should end.
-    pub async fn run(mut self, hangups: Signal) -> anyhow::Result<()> {
+    pub async fn run(mut self, hangups: Signal, mut resumptions: Signal) -> anyhow::Result<()> {
         tokio::spawn(reload_at_each(hangups, self.secrets.clone(), self.tls.clone(), self.mailbox.clone()));
         let mut stop =
             StopSignals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
@@ -52,6 +52,10 @@ impl Lifetime {
             tokio::select! {
                 () = stop.next() => break,
                 _ = resumed.recv() => self.injector.reload().await,
+                _ = resumptions.recv() => {
+                    info!(target: tidemark_front::AUDIT, command = "SIGUSR2", "an operator's command");
+                    self.mailbox.post(Event::Input(Input::Resume));
+                }
                 ended = &mut self.front => return ended?.context("cannot serve clients"),
             }
         }

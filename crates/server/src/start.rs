@@ -44,8 +44,9 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
         .on_thread_start(process::become_ordinary)
         .enable_all()
         .build()?;
-    // Until somebody listens for it, this signal ends the process. Opening the disk can take long.
+    // Until somebody listens for them, each of these signals ends the process. Opening the disk can take long.
     let hangups = control.block_on(async { signal(SignalKind::hangup()) })?;
+    let resumptions = control.block_on(async { signal(SignalKind::user_defined2()) })?;
     info!(version = release.version, commit = release.commit, "starting");
     let config = Arc::new(Config::read(&arguments)?);
     let (poller, waker) = Poller::new().context("cannot use epoll_pwait2; a node needs Linux 5.11 or later")?;
@@ -67,7 +68,7 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
     let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
     config.directory.raise_format(disk.folder().format());
     let parts = Parts { arguments, release, config, mailbox, injector, disk };
-    match control.block_on(async { parts.start(poller, listeners, &clients)?.run(hangups).await }) {
+    match control.block_on(async { parts.start(poller, listeners, &clients)?.run(hangups, resumptions).await }) {
         Ok(()) => {
             info!("stopped");
             process::exit(0)

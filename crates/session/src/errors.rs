@@ -23,6 +23,10 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
             SqlError::new(sqlstate::SITE_UNREACHABLE, message)
                 .with_hint("Nothing was written. Retry when that site is back; `tidemark status` shows it.")
         }
+        Refusal::Restarted(awaited) => {
+            let (why, remedy) = tidemark_core::explain_restart(name(&here), awaited);
+            SqlError::new(sqlstate::SITE_UNREACHABLE, why).with_hint(format!("Nothing was written. {remedy}."))
+        }
         Refusal::SitesAway(sites) => {
             let message =
                 format!("this change to the schema or roles needs more sites: {} unreachable", are(sites, placement));

@@ -205,7 +205,7 @@ impl Simulation {
 
     pub(crate) fn count_refusal(&mut self, refusal: &Refusal) -> Result<(), Violation> {
         self.coverage.reach(match refusal {
-            Refusal::Unreachable(_) | Refusal::SitesAway(_) => Path::RefusedUnreachable,
+            Refusal::Unreachable(_) | Refusal::SitesAway(_) | Refusal::Restarted(_) => Path::RefusedUnreachable,
             Refusal::Behind { .. } | Refusal::Expired(_) => Path::RefusedBehind,
             Refusal::Overloaded => Path::RefusedOverloaded,
             Refusal::DiskFull => Path::RefusedDiskFull,

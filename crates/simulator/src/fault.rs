@@ -65,6 +65,8 @@ pub enum Fault {
     SetWallClock(NodeId, Tick),
     /// An operator tells every other site's leader to go on without this eager peer.
     Suspend(SiteId),
+    /// An operator tells the node that its site may take writes after a restart.
+    Clear(NodeId),
     /// Copies the node's disks, for a later [`Return::Old`].
     BackUp(NodeId),
     /// An operator tells the node's site, from each member's next start on, that the node is gone for good.
@@ -162,6 +164,7 @@ impl Simulation {
                     self.perform(leader, Task::Input(Input::Suspend(peer)))?;
                 }
             }
+            Fault::Clear(node) => self.perform(node, Task::Input(Input::Resume))?,
             Fault::AcceptLoss(node, term) => self.machine_mut(node).accepted_loss = Some(term),
             Fault::BackUp(node) => self.machines[self.mix.plan.placement.index(node.site)][usize::from(node.member)]
                 .disk
@@ -285,6 +288,7 @@ impl Simulation {
             Fault::HandOver(node) => format!("{} hands over", self.name(*node)),
             Fault::Stop(node) => format!("{} leaves Raft", self.name(*node)),
             Fault::AcceptLoss(node, term) => format!("{} accepts the loss in {term:?}", self.name(*node)),
+            Fault::Clear(node) => format!("{} is told to take writes", self.name(*node)),
             Fault::Suspend(peer) => format!("{} is to be suspended", self.placement().site_name(*peer)),
             Fault::BackUp(node) => format!("{} is backed up", self.name(*node)),
         }

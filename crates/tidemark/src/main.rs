@@ -47,6 +47,8 @@ enum Command {
     Retire(retire::Arguments),
     /// Let writes go on without a lost site that only holds copies of their rows, until it is back. Loses nothing
     Suspend(commands::suspend::Arguments),
+    /// Let a site whose nodes have all restarted take writes without hearing from the others. On old disks, that loses writes
+    Resume(commands::resume::Arguments),
     /// Finish a rolling upgrade, once every node runs the new program. After this, none can go back
     Upgrade(commands::upgrade::Arguments),
     /// Show what is wrong, and a line for each site. Fails if a site is down
@@ -97,6 +99,7 @@ fn main() -> ExitCode {
         Command::Apply(arguments) => block_on(apply::run(arguments)),
         Command::Retire(arguments) => block_on(retire::run(arguments)),
         Command::Suspend(arguments) => block_on(commands::suspend::run(arguments)),
+        Command::Resume(arguments) => block_on(commands::resume::run(arguments)),
         Command::Upgrade(arguments) => block_on(commands::upgrade::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Top(arguments) => block_on(top::run(arguments)),

@@ -250,4 +250,7 @@ pub enum Refusal {
     /// It would write, and asks for a standby that the site does not have (`55000`).
     #[n(13)]
     NoStandby,
+    /// All of the site's nodes have restarted, and these sites have yet to answer (`55T01`). It never leaves its node.
+    #[n(20)]
+    Restarted(#[n(0)] Vec<String>),
 }

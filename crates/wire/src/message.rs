@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Moment, Position, Summary, TableId, Tick};
+use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, Summary, TableId, Tick};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
 use crate::change::{FillChunk, PlacementReport};
@@ -38,6 +38,9 @@ pub enum Body {
         /// With it, the last tick that reads of the site's own rows see at the sender.
         #[n(5)]
         own_rows_through: Option<Tick>,
+        /// Until the sender knows that its site may take writes after a restart: the sites that have yet to answer.
+        #[n(6)]
+        awaited: Option<Vec<SiteId>>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     #[n(1)]

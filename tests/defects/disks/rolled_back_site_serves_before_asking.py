@@ -3,7 +3,7 @@
 Class: loss
 Promise: P1. The holder is in reach, so this is not the limit X1.
 Cause: a restarted site served at once, and looked at its holders' answers when they came.
-Right outcome: the node stops before it has answered anything. With a current disk, it serves although the holder is down.
+Right outcome: the node stops before it has answered anything. With a current disk, it can be resumed although the holder is down.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import time
 
 import psycopg2
 from _takeover import fault, patiently
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 600 }\n[copies.slots]\nA = ["B"]\n'
 BUYER = "SELECT buyer FROM slots WHERE port = 'A'"
@@ -25,6 +25,7 @@ with cluster(CLUSTER, "--memory", "128") as (folder, sites):
     patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, buyer text)", 90)
     patiently(sites["A"], "INSERT INTO slots VALUES ('A')", 60)
     fault(folder, "kill", "A,B"), shutil.copytree(node["data_dir"], f"{folder}/old"), fault(folder, "start", "A")
+    tidemark(folder, "resume", "A").check_returncode()
     if (first := patiently(sites["A"], SELL, 60)) != 1:
         verdict(True, f"while its holder is down, the restarted site answers {first}")
     fault(folder, "start", "B")

@@ -3,7 +3,8 @@
 Class: loss
 Promise: docs/lost-port.md, "A node of it that reaches any other site is shown your signature on its removal, logs that, and exits."
 Cause: the signature was shown only after TLS, and neither side trusts the other's certificate any more.
-Right outcome: its node exits with status 3. C, which has only missed the rotation, goes on. With `control` nothing is rotated.
+Right outcome: it sells nothing, and says why. C, which has only missed the rotation, goes on at the operator's word.
+With `control` nothing is rotated, and its node exits with status 3.
 """
 
 import shutil
@@ -35,10 +36,12 @@ with Deployed(BIN, CLUSTER + '[settings]\nadmin_sites = ["A"]\n') as it:
         subprocess.run([BIN, *words], check=True, capture_output=True)
     it.install("A-1", "B-1")
     it.start("D-1")
-    try:
-        code = it.nodes["D-1"].wait(60)
-    except subprocess.TimeoutExpired:
-        verdict(True, f"the retired port still runs, and has sold {it.ask('D', SELL, limit=5)} slots")
+    if "control" in sys.argv:
+        verdict((code := it.nodes["D-1"].wait(60)) != 3, f"the retired port has exited with {code}")
+    it.ask("D", "SELECT 1", limit=120) or not_staged("the retired port does not start")
+    if (sold := it.ask("D", SELL, limit=20)) is not None or "has heard from A, B, C" not in it.error:
+        verdict(True, f"the retired port has sold {sold} slots: {it.error}")
     it.start("C-1")
+    it.run("resume", "C")
     goes_on = it.ask("C", "INSERT INTO slots VALUES ('C', 1) ON CONFLICT DO NOTHING", limit=120) is not None
-    verdict(code != 3 or not goes_on, f"the retired port has exited with {code}; C goes on: {goes_on}")
+    verdict(not goes_on, f"the retired port has sold nothing; C goes on: {goes_on}")

@@ -23,6 +23,8 @@ pub(crate) struct Host<'a> {
     /// Too much is on its way through the log, so nothing more should be taken on.
     pub is_congested: bool,
     pub is_disk_full: bool,
+    /// See [`crate::node::clearance`].
+    pub is_cleared: bool,
     pub is_thread_busy: bool,
     /// The least time between two log entries, at the present load.
     pub entry_interval: Duration,

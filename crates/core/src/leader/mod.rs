@@ -60,7 +60,7 @@ use crate::background::Done;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::site::SiteState;
-use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Pulse, Status, Term};
+use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Pulse, Status, Term, View};
 
 pub(crate) struct Leader {
     /// That of the last step of a change of placement that it has proposed. See [`changing`].
@@ -176,6 +176,12 @@ impl Leader {
     /// No member is admitted, and so none that has restarted serves, until the other sites have been asked.
     pub fn canvass_holders(&mut self, now: Moment) {
         self.canvass = Canvass::new(&self.context, now, &self.pending.frontier);
+    }
+
+    /// `None` if the site may take writes. See [`Canvass::awaited`].
+    pub fn awaited_for_clearance(&self, view: &View) -> Option<Vec<SiteId>> {
+        let is_in_doubt = self.recognition.is_waiting() || self.sender.is_in_doubt();
+        self.canvass.awaited(view).or(is_in_doubt.then(Vec::new))
     }
 
     /// Proposes to admit a member's run, or returns the entry that already has, if that comes `after` the given one.
@@ -298,7 +304,7 @@ impl Leader {
         if has_joined && ping.acquaintance.stream_id.is_some_and(|it| Some(it) == self.pending.frontier.stream_id) {
             self.sender.note_doubt(site);
         }
-        self.canvass.hear(site);
+        self.canvass.hear_added(site);
     }
 
     /// Takes in the call of a `site` that neither the log nor this node's cluster file has.

@@ -41,7 +41,7 @@ impl Node {
         let context = edited.unwrap_or_else(|| self.context.clone());
         let mut leader = Leader::new(context, now, self.time.at(now), &self.replica.state, self.stream_id);
         leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
-        if self.consensus.wants_admission() {
+        if self.consensus.wants_admission() || self.awaited.is_some() {
             leader.canvass_holders(now);
         }
         self.leader = Some(leader);
@@ -143,6 +143,7 @@ impl Node {
             is_congested: self.consensus.log_bytes_after(self.replica.stored)
                 > self.context.tuning.sizes.backlog_bytes_max,
             is_disk_full: !self.consensus.majority_has_space(),
+            is_cleared: self.awaited.is_none(),
             is_thread_busy: self.load.is_thread_busy,
             entry_interval,
             outputs: &mut self.outbox,

@@ -28,10 +28,13 @@ impl Node {
             return Ok(());
         }
         match body {
-            Body::Member { envelope, time, readable_through, straggler, file, own_rows_through } => {
+            Body::Member { envelope, time, readable_through, straggler, file, own_rows_through, awaited } => {
                 let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
                 if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
                     self.admit(from.member, restarted);
+                }
+                if self.awaited.is_some() && self.consensus.is_current(from.member, sender, to) {
+                    self.hear_clearance(from.member, awaited);
                 }
                 if let Some(time) = time.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     self.time.hear(now, time, Duration::ZERO);
@@ -163,9 +166,10 @@ impl Node {
                 let file =
                     (tells_file && envelope.is_hello()).then(|| Box::new(self.context.conduct_in_file().clone()));
                 let own_rows_through = file.is_some().then_some(self.replica.view.frontier.own.marks.late);
+                let awaited = self.awaited.clone();
                 Output::send(
                     NodeId { member: to, ..self.id },
-                    Body::Member { envelope, time, readable_through, straggler, file, own_rows_through },
+                    Body::Member { envelope, time, readable_through, straggler, file, own_rows_through, awaited },
                 )
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),

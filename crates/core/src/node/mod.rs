@@ -1,5 +1,6 @@
 //! One node: the parts that every member has, and the leader while it is one.
 
+pub(crate) mod clearance;
 mod comparing;
 mod disks;
 mod files;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Formats, Moment, NodeId, Plan, PlanSpec, Tick};
+use tidemark_base::{Formats, Moment, NodeId, Plan, PlanSpec, SiteId, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
 use tidemark_wire::conduct::Conduct;
 use tidemark_wire::event::Event;
@@ -60,6 +61,8 @@ pub struct Node {
     members_sight: BTreeMap<u8, MemberSight>,
     /// What each other member last said of its cluster file, and when. See [`files`].
     members_files: BTreeMap<u8, (Moment, Box<Conduct>)>,
+    /// Until this process has [`clearance`], the sites that its leader has yet to hear from.
+    awaited: Option<Vec<SiteId>>,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
     /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
@@ -109,6 +112,7 @@ impl Node {
             replica,
             members_sight: BTreeMap::new(),
             members_files: BTreeMap::new(),
+            awaited: Some(Vec::new()),
             leader: None,
             led_term: Term(0),
             early_messages: Vec::new(),
@@ -140,6 +144,7 @@ impl Node {
             }
             Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, host| leader.choose_lanes(host, late))),
             Input::Suspend(peer) => drop(self.with_leader(now, |leader, host| leader.suspend(host, peer))),
+            Input::Resume => self.clear_on_operators_word(),
             Input::ChangePlan(plan) => {
                 self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Plan(plan.clone())))
             }
@@ -154,6 +159,9 @@ impl Node {
             }
             Input::Submit { ticket, .. } if self.gateway.open_count() >= self.context.tuning.limits.requests_max => {
                 self.outbox.push(refuse(ticket, Refusal::Overloaded));
+            }
+            Input::Submit { ticket, .. } if let Some(refusal) = self.lack_of_clearance() => {
+                self.outbox.push(refuse(ticket, refusal))
             }
             Input::Submit { ticket, request } => self.submit(now, ticket, request),
             Input::GrantedRows(locker, keys) => self.announce_rows(now, RowRequest { locker, keys, is_granted: true }),
@@ -222,6 +230,7 @@ impl Node {
         self.poll_comparison(now)?;
         let led = self.lead(now);
         self.check_store(led)?;
+        self.review_clearance();
         self.drain_consensus(now, outputs);
         if self.last_entry.0 != self.consensus.log_extent().1 {
             self.last_entry = (self.consensus.log_extent().1, now);
@@ -263,7 +272,7 @@ impl Node {
     }
 
     /// What to show in a call to `site`, for [`Input::StrangerCalled`].
-    pub fn keepsake_of(&self, site: tidemark_base::SiteId) -> Option<crate::Keepsake> {
+    pub fn keepsake_of(&self, site: SiteId) -> Option<crate::Keepsake> {
         let inbox = self.replica.state.frontier.inbox(site);
         let stream_id = inbox.stream_id.filter(|_| self.format() >= tidemark_base::Format::ELEVEN)?;
         Some(crate::Keepsake { stream_id, received: inbox.received, tenure: inbox.tenure, stamp: inbox.stamp })
@@ -332,7 +341,8 @@ impl Node {
             role: self.consensus.role(),
             voter: self.consensus.is_voter(),
             serving: self.is_serving() && !self.context.placement().is_retired(self.id.site),
-            advice: self.consensus.advice(now).or_else(|| self.storage_advice(now)).or_else(|| self.founding_advice()),
+            advice: self.consensus.advice(now).or_else(|| self.storage_advice(now)).or_else(|| self.founding_advice()).or_else(|| self.clearance_advice()),
+            awaits_after_restart: self.awaited_names(),
             has_stopped: self.consensus.has_stopped(),
             leader: self.consensus.leader().map(|member| placement.node_name(NodeId { member, ..self.id })),
             term: self.consensus.term().0,

@@ -32,6 +32,9 @@ pub struct Status {
     pub serving: bool,
     /// What the site is waiting for, and what an operator can do, if it will not get well by itself.
     pub advice: Option<String>,
+    /// While it takes no writes because all its site's nodes have restarted: the sites that have yet to answer.
+    #[serde(default)]
+    pub awaits_after_restart: Option<Vec<String>>,
     /// Whether a graceful stop has done all that it can, so that the process may end.
     pub has_stopped: bool,
     pub leader: Option<String>,

@@ -122,6 +122,11 @@ impl AdminClient {
         self.request(Method::POST, "/suspend", serde_json::to_vec(site)?).await.map(drop)
     }
 
+    /// Tells a node that its site may take writes, although it has restarted and has not heard from the others.
+    pub async fn resume(&self) -> anyhow::Result<()> {
+        self.request(Method::POST, "/resume", Vec::new()).await.map(drop)
+    }
+
     /// Asks the leader of an admin site to put `format` in force. Each node's status shows whether it is.
     pub async fn upgrade(&self, format: Format) -> anyhow::Result<()> {
         self.request(Method::POST, "/upgrade", serde_json::to_vec(&format)?).await.map(drop)
@@ -140,7 +145,7 @@ impl AdminClient {
         let (token, content_type) = match (&method, path) {
             (&Method::PUT, _) => (&self.fault_token, "application/json"),
             (&Method::POST, "/plan" | "/retire") => (&self.placement_token, "application/cbor"),
-            (&Method::POST, "/suspend" | "/upgrade") => (&self.placement_token, "application/json"),
+            (&Method::POST, "/suspend" | "/resume" | "/upgrade") => (&self.placement_token, "application/json"),
             (&Method::POST, "/appoint") => (&self.token, "application/cbor"),
             _ => (&self.token, "application/json"),
         };

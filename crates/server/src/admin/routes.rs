@@ -69,6 +69,7 @@ impl Admin {
             .route("/check", post(start_check))
             .route("/plan", get(plans::get).post(plans::begin_change))
             .route("/suspend", post(suspend))
+            .route("/resume", post(resume))
             .route("/upgrade", post(upgrade))
             .route("/retire", post(plans::retire))
             .route("/appoint", post(plans::appoint))
@@ -136,7 +137,7 @@ async fn authorize(
         Method::POST if matches!(request.uri().path(), "/check" | "/backup" | "/appoint") => {
             ("admin_token", |it| Some(&it.admin_token_sha256))
         }
-        Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend" | "/upgrade") => {
+        Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend" | "/resume" | "/upgrade") => {
             ("placement_token", |it| it.placement_token_sha256.as_ref())
         }
         _ => ("fault_token", |it| it.fault_token_sha256.as_ref()),
@@ -195,6 +196,11 @@ async fn suspend(State(admin): State<Arc<Admin>>, Json(name): Json<String>) -> R
         view.plan().placement.site_named(&name).ok_or((StatusCode::BAD_REQUEST, "there is no such site\n".into()))?;
     admin.mailbox.post(Event::Input(Input::Suspend(site)));
     Ok(StatusCode::ACCEPTED)
+}
+
+async fn resume(State(admin): State<Arc<Admin>>) -> StatusCode {
+    admin.mailbox.post(Event::Input(Input::Resume));
+    StatusCode::ACCEPTED
 }
 
 /// Only the leader of an admin site acts on it. `/status` shows the format in force.

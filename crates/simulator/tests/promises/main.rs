@@ -39,4 +39,5 @@ mod standbys;
 mod tides;
 mod upgrades;
 mod versions;
+mod whole_restarts;
 mod within_a_site;

@@ -14,6 +14,7 @@ pub mod import;
 pub mod load;
 pub mod page;
 pub mod plan;
+pub mod resume;
 pub mod retire;
 pub mod status;
 pub mod suspend;
