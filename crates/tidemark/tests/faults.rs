@@ -84,6 +84,7 @@ fn a_cut_reaches_paused_nodes_and_outlives_restarts() {
     for fault in ["kill A,C", "start A,C"] {
         cluster.run(&format!("fault {fault}"));
     }
+    cluster.run("resume A C");
     cluster.save_note("A", 1);
     cluster.await_notes("B", "A", &[1]);
     eventually(|| cluster.node_status("C-1"), |status| status["serving"] == true);

@@ -26,14 +26,14 @@ with store() as (path, url), cluster(CLUSTER % url, "--memory", "256") as (folde
     disk, old = sites["B"]["nodes"][0]["data_dir"], f"{folder}/../old"
     sql(connect(sites["B"]), "CREATE TABLE notes (port text, n int, PRIMARY KEY (port, n))"), send(0, "C")
     must(folder, "fault", "kill", "B"), shutil.copytree(disk, old)
-    must(folder, "fault", "partition", "A,B", "C"), must(folder, "fault", "start", "B")
+    must(folder, "fault", "partition", "A,B", "C"), must(folder, "fault", "start", "B"), must(folder, "resume", "B")
     for number in range(1, 11):
         send(number, "A")
     must(folder, "fault", "partition", "B", "A,C")
     sql(b := connect(sites["B"]), "INSERT INTO notes VALUES ('B', 11)"), await_saved(url, b, "--without=A", "--without=C")
     must(folder, "fault", "kill", "B"), shutil.rmtree(disk), shutil.move(old, disk)
     with store_down_for(path, "B"):
-        must(folder, "fault", "partition", "B,C", "A"), must(folder, "fault", "start", "B")
+        must(folder, "fault", "partition", "B,C", "A"), must(folder, "fault", "start", "B"), must(folder, "resume", "B")
         send(99, "C"), must(folder, "fault", "kill", "B")
     must(folder, "fault", "heal")
     "may have had other updates" in (told := said(must(folder, *RETIRE, "--backup", url, "--accept"))) or not_staged(told)

@@ -26,6 +26,7 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     becomes(lambda: patiently(sites["C"], "SELECT * FROM notes WHERE port = 'B'") == [("B",)], 60) or not_staged("C is behind")
     must(folder, "fault", "kill", "A,B,C")
     tidemark(folder, "fault", "start", "B", env=os.environ | clock_ahead(folder, 60)).check_returncode()
+    must(folder, "resume", "B")
     patiently(sites["B"], "UPDATE seats SET who = 'saved' WHERE port = 'B'", 60) == 2 or not_staged("B cannot write")
     sql(b := connect(sites["B"]), SEATS)
     saved = await_saved(url, b, "--without", "A", "--without", "C")

@@ -40,7 +40,8 @@ for count in (1, 3):
         a, disks = sites["A"], [node["data_dir"] for node in sites["A"]["nodes"]]
         patiently(a, "CREATE TABLE slots (port text, n integer, buyer text, PRIMARY KEY (port, n))", 90)
         patiently(a, "INSERT INTO slots VALUES ('A', 1), ('A', 2), ('A', 3) ON CONFLICT DO NOTHING", 60)
-        fault(folder, "kill", "A,B")
+        # C must hear nothing of the sales, not even how long the stream has grown.
+        fault(folder, "kill", "A,B,C")
         for disk in disks:
             shutil.copytree(disk, f"{disk}.old")
         fault(folder, "start", "A")
@@ -62,7 +63,7 @@ for count in (1, 3):
         fault(folder, "kill", "A,B")
         for disk in disks:
             shutil.rmtree(disk), shutil.move(f"{disk}.old", disk)
-        fault(folder, "start", "A")
+        fault(folder, "start", "C"), fault(folder, "start", "A")
         again, shown, node = sell_after_restart(1), tidemark(folder, "status").stdout, node_of_a()
         if not all("heard from B" in str(it) and "tidemark resume A" in it for it in (again, shown)):
             verdict(True, f"on old disks, {count} nodes answer {again}; status says {shown}")

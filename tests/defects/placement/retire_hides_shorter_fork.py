@@ -43,7 +43,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
             shutil.rmtree(node["data_dir"])
             shutil.copytree(image, node["data_dir"])
         fault("partition", f"A,{holder}", other)
-        fault("start", "A")
+        fault("start", "A"), tidemark(folder, "resume", "A", check=True)
         if is_control and holder == "B":
             fault("heal")
         try:

@@ -35,7 +35,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         shutil.rmtree(node["data_dir"])
         shutil.copytree(image, node["data_dir"])
         fault("partition", f"A,{holder}", other)
-        fault("start", "A")
+        fault("start", "A"), tidemark(folder, "resume", "A", check=True)
         try:
             sql(connect_node(sites["A"], node), f"INSERT INTO notes VALUES ('A', {id})")
         except psycopg2.Error as error:

@@ -45,6 +45,7 @@ fn no_value_repeats_between_sites_that_are_cut_apart_or_after_a_crash() {
     ["A", "B"].into_iter().for_each(&mut draw);
     cluster.run("fault kill A");
     cluster.run("fault start A");
+    cluster.run("resume A");
     ["A", "B"].into_iter().for_each(&mut draw);
 }
 
