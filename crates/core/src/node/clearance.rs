@@ -30,7 +30,9 @@ impl Node {
 
     pub(super) fn clear_on_operators_word(&mut self) {
         if self.awaited.take().is_some() {
-            tracing::warn!("taking writes on the operator's word that the disks are current and the site is not retired");
+            tracing::warn!(
+                "taking writes on the operator's word that the disks are current and the site is not retired"
+            );
         }
     }
 

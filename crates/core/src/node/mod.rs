@@ -341,7 +341,12 @@ impl Node {
             role: self.consensus.role(),
             voter: self.consensus.is_voter(),
             serving: self.is_serving() && !self.context.placement().is_retired(self.id.site),
-            advice: self.consensus.advice(now).or_else(|| self.storage_advice(now)).or_else(|| self.founding_advice()).or_else(|| self.clearance_advice()),
+            advice: self
+                .consensus
+                .advice(now)
+                .or_else(|| self.storage_advice(now))
+                .or_else(|| self.founding_advice())
+                .or_else(|| self.clearance_advice()),
             awaits_after_restart: self.awaited_names(),
             has_stopped: self.consensus.has_stopped(),
             leader: self.consensus.leader().map(|member| placement.node_name(NodeId { member, ..self.id })),

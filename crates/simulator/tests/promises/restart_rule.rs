@@ -384,6 +384,7 @@ fn a_site_that_has_gone_back_and_used_its_streams_numbers_again_stops_before_a_h
     cluster.separate(nodes.clone(), everyone_but(TOP))?;
     cluster.excuse_lost_entries(TOP);
     put_disks_back(&mut cluster, &nodes)?;
+    cluster.inject(Fault::Clear(node))?;
     cluster.run_for(millis(3000))?;
     (10..20).try_for_each(|key| cluster.commit(node, berths, key).map(drop))?;
     cluster.heal()?;

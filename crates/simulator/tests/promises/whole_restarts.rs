@@ -24,6 +24,8 @@ fn rejoin(cluster: &mut Simulation, some: Vec<NodeId>, others: Vec<NodeId>) -> S
 fn awaited(cluster: &mut Simulation, site: SiteId) -> Result<Vec<String>, Violation> {
     let notes = cluster.place("notes", cluster.placement().site_name(site));
     let mut all = Vec::new();
+    // A node that serves may have yet to publish its first view.
+    cluster.run_for(millis(100))?;
     for node in members(site) {
         assert!(!cluster.is_silent(node, notes));
         all.push(match cluster.write(node, vec![Op::put(notes, 0)])? {

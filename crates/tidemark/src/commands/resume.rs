@@ -59,5 +59,7 @@ async fn resume(site: &str, members: &[Member]) -> anyhow::Result<bool> {
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    bail!("no node of {site} that serves could be told; see `tidemark status`. On a node's own machine, SIGUSR2 does the same")
+    bail!(
+        "no node of {site} that serves could be told; see `tidemark status`. On a node's own machine, SIGUSR2 does the same"
+    )
 }
