@@ -21,10 +21,11 @@ def request(site, id, *steps):
     Returns the rows, tags and position, or an error's code.
     """
     connection, seen = connect(site, sslmode="disable"), []
-    sql(connection, f"SET statement_timeout = '60s'; SET tidemark.direct_connection = on; SET tidemark.request_id = '{id}'")
+    sql(connection, "SET statement_timeout = '60s'")
+    naming = (statement(f"SET tidemark.request_id = '{id}'") + message(b"H"), b"C")
     with socket.socket(fileno=os.dup(connection.fileno())) as raw, raw.makefile("rb") as reader:
         raw.settimeout(120)
-        for step in *steps, (query("SHOW tidemark.position"), b"Z"):
+        for step in naming, *steps, (query("SHOW tidemark.position"), b"Z"):
             if callable(step):
                 step()
                 continue
@@ -39,7 +40,7 @@ def request(site, id, *steps):
                     connection.close()
                     return next(field[1:].decode() for field in body.split(b"\0") if field[:1] == b"C")
     connection.close()
-    return seen
+    return seen[1:]
 
 
 def flushed(*texts):

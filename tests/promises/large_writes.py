@@ -24,7 +24,8 @@ def send(connection, entry):
         f"""INSERT INTO cargo (o, batch, k, id, pad) SELECT '{o}', {batch}, g, {id}, repeat(md5(g || '-{id}'), {width}) FROM generate_series(1, {rows}) g
             ON CONFLICT (o, batch, k) DO UPDATE SET id = excluded.id, pad = excluded.pad""")]
     texts += entry["changes"] + [f"INSERT INTO marks VALUES ('{entry['site']}', {id})"]
-    connection.run(f"SET statement_timeout = {choice([0, 0, 0, randrange(1, 1500)])}; SET tidemark.direct_connection = on; SET tidemark.request_id = 'r{id}'")
+    connection.run(f"SET statement_timeout = {choice([0, 0, 0, randrange(1, 1500)])}")
+    connection.request_id = f"r{id}"
     *early, last = ["BEGIN", *texts, "COMMIT"] if entry["block"] else ["; ".join(texts)]
     [connection.run(text) for text in early]
     entry["sent"] = True

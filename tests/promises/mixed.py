@@ -53,7 +53,7 @@ def once(site, text, **where):
 def send(connection, entry):
     """One try. Leaves in `entry` the answers, and the position if that can be had."""
     if entry["named"]:
-        connection.run(f"SET tidemark.direct_connection = on; SET tidemark.request_id = 'r{entry['id']}'")
+        connection.request_id = f"r{entry['id']}"
     answers = []
     for step in entry["steps"]:
         entry["doubt"] = step is entry["steps"][-1]

@@ -32,7 +32,8 @@ def attempt(request, number):
     try:
         with contextlib.closing(world.connect(request["home"])) as connection:
             entry["node"] = connection.node
-            connection.run(f"SET statement_timeout = '5s'; SET lock_timeout = {choice([0, 5])}; SET tidemark.direct_connection = on; SET tidemark.request_id = '{name}'")
+            connection.run(f"SET statement_timeout = '5s'; SET lock_timeout = {choice([0, 5])}")
+            connection.request_id = name
             for text in *early, last:
                 time.sleep(choice([0, 0, 0, 0.01, 0.1]))
                 entry["sent"] = text is last

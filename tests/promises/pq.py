@@ -5,12 +5,14 @@ from common import as_migration
 
 POSTGRES = os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin")
 lib, Notice = ctypes.CDLL("libpq.so.5"), ctypes.CFUNCTYPE(None, c_void_p, c_char_p)
+PIPELINE_SYNC = 10
 P, S, I = c_void_p, c_char_p, c_int
 for name, (result, *arguments) in dict(
     connectdb=(P, S), status=(I, P), errorMessage=(S, P), finish=(None, P), setNoticeProcessor=(P, P, Notice, P), sendQuery=(I, P, S),
     sendPrepare=(I, P, S, S, I, P), sendQueryPrepared=(I, P, S, I, P, P, P, I),
     sendQueryParams=(I, P, S, I, P, P, P, P, I), getResult=(P, P), resultStatus=(I, P), resultErrorField=(S, P, I), ntuples=(I, P), nfields=(I, P),
     fname=(S, P, I), getvalue=(S, P, I, I), getisnull=(I, P, I, I), cmdStatus=(S, P), clear=(None, P), transactionStatus=(I, P),
+    enterPipelineMode=(I, P), exitPipelineMode=(I, P), pipelineSync=(I, P),
 ).items():
     getattr(lib, f"PQ{name}").restype, getattr(lib, f"PQ{name}").argtypes = result, arguments
 
@@ -25,6 +27,8 @@ class Error(Exception):
 
 class Connection:
     is_migrating = False
+    # For the transaction of the next `run`. Its SET goes in the same string or pipeline.
+    request_id = None
 
     def __init__(self, dsn):
         self.handle, self.notices, self.prepared = lib.PQconnectdb(dsn.encode()), [], {}
@@ -54,12 +58,37 @@ class Connection:
     def run(self, text, parameters=None):
         """For each statement, its tag, the names of its columns and its rows."""
         self.choose_scope(text)
+        if id := self.request_id:
+            self.request_id = None
+            return self.run_named(f"SET tidemark.request_id = '{id}'", text, parameters)
         if parameters is None:
             sent = lib.PQsendQuery(self.handle, text.encode())
         else:
             values = (S * len(parameters))(*[value.encode() for value in parameters])
             sent = lib.PQsendQueryParams(self.handle, text.encode(), len(parameters), None, values, None, None, 0)
         return self.receive(sent)
+
+    def run_named(self, naming, text, parameters):
+        if parameters is None:
+            try:
+                return self.receive(lib.PQsendQuery(self.handle, f"{naming}; {text}".encode()))[1:]
+            except Error as error:
+                error.answers = error.answers[1:]
+                raise
+        values = (S * len(parameters))(*[value.encode() for value in parameters])
+        sent = lib.PQenterPipelineMode(self.handle) and lib.PQsendQueryParams(self.handle, naming.encode(), 0, None, None, None, None, 0)
+        sent = sent and lib.PQsendQueryParams(self.handle, text.encode(), len(parameters), None, values, None, None, 0) and lib.PQpipelineSync(self.handle)
+        self.receive(sent)
+        try:
+            answers = self.receive(sent)
+        finally:
+            # What answers the Sync: the commit's error if there is one, and the end of the pipeline.
+            try:
+                self.receive(sent)
+            finally:
+                lib.PQclear(lib.PQgetResult(self.handle))
+                lib.PQexitPipelineMode(self.handle)
+        return answers
 
     def run_prepared(self, text, parameters=()):
         """Prepares it once, and then only executes it."""
@@ -73,7 +102,9 @@ class Connection:
     def receive(self, sent):
         answers, error = [], None if sent else Error(None, "not sent")
         while result := lib.PQgetResult(self.handle):
-            if lib.PQresultStatus(result) > 4:
+            if lib.PQresultStatus(result) == PIPELINE_SYNC:
+                pass
+            elif lib.PQresultStatus(result) > 4:
                 code, message = (lib.PQresultErrorField(result, ord(field)) for field in "CM")
                 error = error or Error(code and code.decode(), (message or b"lost").decode())
             else:

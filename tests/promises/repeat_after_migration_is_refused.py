@@ -14,7 +14,7 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (folder, sites):
             n += 1
             def send():
                 connection = Connection(sites["A"]["dsn"])
-                connection.run(f"SET tidemark.direct_connection = on; SET tidemark.request_id = 'r{n}'")
+                connection.request_id = f"r{n}"
                 try:
                     return connection.run(text.format(n=n), parameters)[0][2], connection.rows("SHOW tidemark.position")
                 except Error as error:

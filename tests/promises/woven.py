@@ -131,7 +131,8 @@ def send(connection, entry):
     texts, entry["sent"] = [text_of(*step) for step in entry["steps"]], False
     if entry["writes"]:
         texts.append(f"INSERT INTO marks VALUES ('{entry['site']}', {entry['id']})")
-    connection.run(f"SET statement_timeout = {choice([0] * 8 + [randrange(1, 10), randrange(1, 200)])}; SET tidemark.direct_connection = on; SET tidemark.request_id = 'r{entry['id']}'" if entry["writes"] else entry["setting"])
+    connection.run(f"SET statement_timeout = {choice([0] * 8 + [randrange(1, 10), randrange(1, 200)])}" if entry["writes"] else entry["setting"])
+    connection.request_id = f"r{entry['id']}" if entry["writes"] else None
     entry["began"] = time.time()
     if entry["block"]:
         connection.run("BEGIN")

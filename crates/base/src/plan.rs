@@ -163,7 +163,7 @@ pub struct Settings {
     #[cbor(n(6), default)]
     #[serde(default)]
     pub late_tables: BTreeSet<String>,
-    /// `tidemark.direct_connection`, for a session that has no value of its own or from its role.
+    /// It has no effect. Stored plans, and the cluster files in backups, may have it.
     #[cbor(n(7), default)]
     #[serde(default)]
     pub direct_connection: bool,

@@ -159,14 +159,15 @@ impl<'a> Client<'a> {
         if twist == Twist::UnderAt {
             settings += &format!("SET tidemark.at = '{}';", self.latest.lock());
         }
-        if request.has_id && !request.statements().any(|statement| statement.kind == "id-in-request") {
-            settings += &format!("SET tidemark.direct_connection = on; SET tidemark.request_id = 'r{id}';");
-        }
         if request.statements().any(Statement::may_drop_values) {
             settings += "SET tidemark.scope = 'all';";
         }
         if !settings.is_empty() {
             session.connection.rows(&settings).ok()?;
+        }
+
+        if request.has_id && !request.statements().any(|statement| statement.kind == "id-in-request") {
+            session.connection.request_id = Some(format!("r{id}"));
         }
 
         let mut response = Response::default();

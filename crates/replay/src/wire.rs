@@ -30,6 +30,8 @@ pub struct Connection {
     /// The name of each statement that has been prepared, by its text.
     prepared: HashMap<String, String>,
     statements_named: usize,
+    /// For the transaction of the next exchange. Its SET goes ahead in the same pipeline, and its reply is left out.
+    pub request_id: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +75,7 @@ impl Connection {
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;
         let mut connection =
-            Self { socket, input: BytesMut::new(), dialect, prepared: HashMap::new(), statements_named: 0 };
+            Self { socket, input: BytesMut::new(), dialect, prepared: HashMap::new(), statements_named: 0, request_id: None };
         connection.log_in(login)?;
         Ok(connection)
     }
@@ -104,6 +106,7 @@ impl Connection {
     pub fn exchange(&mut self, actions: &[Action], response: &mut Response) -> io::Result<()> {
         let earlier = response.replies.len();
         self.send_and_receive(actions, response)?;
+        self.request_id = None;
         let is_caught = actions.iter().flat_map(Action::statements).any(|statement| statement.is_caught);
         if let Some(error) = response
             .error
@@ -160,6 +163,12 @@ impl Connection {
 
     fn encode(&mut self, actions: &[Action]) -> io::Result<BytesMut> {
         let mut output = BytesMut::new();
+        if let Some(id) = &self.request_id {
+            frontend::parse("", &format!("SET tidemark.request_id = '{id}'"), [], &mut output)?;
+            frontend::bind("", "", [], [(); 0], |(), _| Ok(IsNull::Yes), [], &mut output)
+                .map_err(|_| io::Error::other("a Bind has no parameters to refuse"))?;
+            frontend::execute("", 0, &mut output)?;
+        }
         for action in actions {
             match action {
                 Action::Query(statements) => {
@@ -221,6 +230,7 @@ impl Connection {
                 }
                 Message::CopyData(body) => Reply::CopiedRow(abridge(body.data())),
                 Message::PortalSuspended => Reply::Suspended,
+                Message::CommandComplete(_) if self.request_id.take().is_some() => continue,
                 Message::CommandComplete(body) => Reply::Complete(body.tag()?.into()),
                 Message::NoticeResponse(body) => {
                     response.add_notice(read_error(body.fields())?);

@@ -21,8 +21,6 @@ pub struct Block {
     pub read_only: Option<bool>,
     /// The id of a query that failed under a savepoint before it was a call. It names the block all the same.
     pub request_id: Option<String>,
-    /// Whether an id was set in this transaction, and not before it.
-    pub has_set_request_id: bool,
     /// For the messages, parameters and replies that are kept until the transaction ends.
     memory: Reservation,
     bytes_max: usize,
@@ -52,7 +50,6 @@ impl Block {
             spare: None,
             read_only: None,
             request_id: None,
-            has_set_request_id: false,
             memory,
             bytes_max,
             lack_of_room: None,
@@ -118,7 +115,6 @@ impl Block {
     pub fn reset(&mut self, status: BlockStatus) {
         (self.status, self.transaction, self.read_only, self.request_id) = (status, None, None, None);
         (self.savepoints, self.spare, self.lack_of_room) = (Savepoints::default(), None, None);
-        self.has_set_request_id = false;
         self.memory.force(0);
     }
 

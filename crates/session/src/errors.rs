@@ -164,20 +164,18 @@ pub fn request_id_used(position: Position) -> SqlError {
     )
 }
 
-pub fn behind_refused_id() -> SqlError {
-    SqlError::new(
-        sqlstate::NO_ACTIVE_SQL_TRANSACTION,
-        "this query was sent behind a tidemark.request_id that was refused",
-    )
-    .with_hint("Your driver may send each statement by itself. Put the id in the statement, or use a block.")
+pub fn cut_request() -> SqlError {
+    SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, "the driver would send only a part of this request under its id")
+        .with_detail("Under autocommit, JDBC cuts a request into transactions if it is long, or in the simple query mode.")
+        .with_hint("Turn autocommit off for this request.")
 }
 
+/// It ends the connection.
 pub fn stray_request_id() -> SqlError {
     SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, "tidemark.request_id was set apart from its transaction")
-        .with_detail("A pooler could give it to another client's transaction.")
+        .with_detail("The request would run with no id, and a pooler could give the id to another client.")
         .with_hint(
-            "Use SELECT tidemark.request_id($1), ... or send the SET before its query in the same string, pipeline or block. \
-             If no pooler shares this connection, you may SET tidemark.direct_connection = on.",
+            "Use SELECT tidemark.request_id($1), ... or send the SET before its query in the same string, pipeline or block.",
         )
 }
 

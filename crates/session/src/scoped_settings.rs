@@ -77,7 +77,7 @@ impl ScopedSettings {
 
     /// Whether a commit would leave an id waiting on a connection that other clients may share.
     pub fn has_stray_request_id(&self) -> bool {
-        self.on_commit.as_ref().unwrap_or(&self.current).has_stray_request_id()
+        self.on_commit.as_ref().unwrap_or(&self.current).request_id.is_some()
     }
 
     pub fn end_transaction(&mut self, committed: bool) {

@@ -29,8 +29,9 @@ pub struct Settings {
     pub at: Option<Position>,
     /// For the transaction of the next query, which takes it away.
     pub request_id: Option<String>,
-    /// Whether the client has said that no pooler shares its connection.
-    pub is_direct_connection: bool,
+    /// These two are how [JDBC is known](Self::is_jdbc).
+    has_jdbc_date_style: bool,
+    has_jdbc_name: bool,
     /// Whether the client has chosen the scope, and not its role or the cluster.
     has_own_scope: bool,
     has_own_max_lag: bool,
@@ -128,7 +129,7 @@ impl Settings {
                 result => result?,
             }
         }
-        if settings.has_stray_request_id() { Err(crate::errors::stray_request_id()) } else { Ok(settings) }
+        if settings.request_id.is_some() { Err(crate::errors::stray_request_id()) } else { Ok(settings) }
     }
 
     /// For a login at a node that cannot write just now. A client with `target_session_attrs=read-write` then tries its next host.
@@ -155,7 +156,10 @@ impl Settings {
             "tidemark.request_id" => self.request_id = given.map(str::to_owned),
             HOLD_WRITES => self.may_hold_writes = parse_bool(name, value)?,
             AWAIT_STANDBY => self.awaits_standby = parse_bool(name, value)?,
-            DIRECT_CONNECTION => self.is_direct_connection = parse_bool(name, value)?,
+            DIRECT_CONNECTION => {
+                let hint = "Leave it out, and send each request id with its transaction.";
+                return Err(SqlError::unsupported(DIRECT_CONNECTION, hint));
+            }
             "statement_timeout" => self.statement_timeout = timeout()?.into_iter().chain(self.statement_time_max).min(),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout()?,
             "default_transaction_read_only" => self.default_read_only = parse_bool(name, value)?,
@@ -192,6 +196,8 @@ impl Settings {
         }
         match name {
             SCOPE => self.has_own_scope = true,
+            "datestyle" => self.has_jdbc_date_style = value == "ISO",
+            "application_name" => self.has_jdbc_name = value == "PostgreSQL JDBC Driver",
             "tidemark.max_lag" => self.has_own_max_lag = given.is_some(),
             ROW_SECURITY => self.follow_row_security()?,
             LOG_STATEMENT => self.logged_kinds = LoggedKinds::named(value).unwrap_or_default(),
@@ -200,7 +206,7 @@ impl Settings {
         }
         if !name.starts_with("tidemark.")
             || [AT, KNOWN_DUMP_EDITION].contains(&name)
-            || inherited(name).is_some() && ![AWAIT_STANDBY, DIRECT_CONNECTION].contains(&name)
+            || inherited(name).is_some() && name != AWAIT_STANDBY
             || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
                 .contains(&name)
         {
@@ -209,9 +215,10 @@ impl Settings {
         Ok(())
     }
 
-    /// Whether an id waits where another client's query could take it.
-    pub fn has_stray_request_id(&self) -> bool {
-        self.request_id.is_some() && !self.is_direct_connection
+    /// Whether the client looks like PostgreSQL's JDBC driver, which logs in with `DateStyle=ISO` and names itself unless it is
+    /// given a name. PgBouncer passes both on.
+    pub fn is_jdbc(&self) -> bool {
+        self.has_jdbc_date_style || self.has_jdbc_name
     }
 
     pub fn login_time_zone(&self) -> Option<&str> {
@@ -284,7 +291,6 @@ impl Settings {
             "tidemark.request_id" => self.request_id.clone().unwrap_or_default(),
             HOLD_WRITES => show_bool(self.may_hold_writes),
             AWAIT_STANDBY => show_bool(self.awaits_standby),
-            DIRECT_CONNECTION => show_bool(self.is_direct_connection),
             "statement_timeout" => show_duration(self.statement_timeout.unwrap_or_default()),
             "idle_in_transaction_session_timeout" => {
                 show_duration(self.idle_in_transaction_timeout.unwrap_or_default())

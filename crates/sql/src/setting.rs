@@ -49,11 +49,6 @@ pub const INHERITED: &[Inherited] = &[
         of_cluster: |cluster| cluster.scope.as_str(),
     },
     Inherited {
-        name: DIRECT_CONNECTION,
-        parse: |value| parse_bool(DIRECT_CONNECTION, value).map(|is_on| if is_on { "on" } else { "off" }.into()),
-        of_cluster: |cluster| if cluster.direct_connection { "on" } else { "off" },
-    },
-    Inherited {
         name: AWAIT_STANDBY,
         parse: |value| parse_bool(AWAIT_STANDBY, value).map(|is_on| if is_on { "on" } else { "off" }.into()),
         of_cluster: |_| "off",
@@ -90,6 +85,7 @@ pub fn only_for_administrators(name: &str) -> SqlError {
 pub const AWAIT_STANDBY: &str = "tidemark.await_standby";
 
 /// Says that no pooler shares the connection, so that a request id may be set for the next transaction.
+/// No longer a setting. The roles in a backup may still have it.
 pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
 
 /// Given at login, it has a node send the client on to its next host if another node leads the site.
@@ -227,7 +223,6 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.after", Kind::Field("")),
     quiet(AT, Kind::Field("")),
     quiet(AWAIT_STANDBY, Kind::Field("off")),
-    quiet(DIRECT_CONNECTION, Kind::Field("off")),
     quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),
     quiet("tidemark.max_lag", Kind::Field("")),

@@ -61,11 +61,14 @@ impl Connection {
     /// Runs a whole file as one transaction, unless one with this request id has committed.
     pub async fn apply(&self, file: &Source, request_id: &str) -> anyhow::Result<()> {
         self.run(&format!("SET statement_timeout = {}", PATIENCE.as_millis())).await?;
-        let attempt = || async {
-            self.attempt(&format!("SET tidemark.direct_connection = on; SET tidemark.request_id = '{request_id}'"))
-                .await?;
-            self.attempt(&file.text).await
+        // An id needs a query, and a file with none has nothing to repeat.
+        let is_query = |it: &tidemark_sql::Statement| it.command == tidemark_sql::Command::Engine;
+        let naming = match tidemark_sql::split(&file.text) {
+            Ok(statements) if !statements.iter().any(is_query) => String::new(),
+            _ => format!("SET tidemark.request_id = '{request_id}'; "),
         };
+        let text = format!("{naming}{}", file.text);
+        let attempt = || self.attempt(&text);
         let Err(error) = insist(attempt).await else { return Ok(()) };
         let Some(refusal) = error.as_db_error() else { return Err(error).context(file.name.clone()) };
         if refusal.code().code() == ALREADY_COMMITTED {
@@ -76,7 +79,7 @@ impl Connection {
         let message = format!("{} ({}).{hint}", refusal.message(), refusal.code().code());
         Err(match refusal.position() {
             Some(&ErrorPosition::Original(place)) => {
-                let before = file.text.chars().take((place as usize).saturating_sub(1));
+                let before = file.text.chars().take((place as usize).saturating_sub(1 + naming.len()));
                 file.error_at(1 + before.filter(|&letter| letter == '\n').count(), &message)
             }
             _ => anyhow!("{}: {message}", file.name),

@@ -7,13 +7,12 @@ from common import *
 
 TEXT = "INSERT INTO t VALUES (1); SELECT count(*) FROM pg_namespace WHERE nspname = 'spare'; INSERT INTO t VALUES (2); COPY t FROM STDIN"
 
-with cluster(DIRECT, "--memory", "256") as (folder, sites):
+with cluster(ONE_SITE, "--memory", "256") as (folder, sites):
     a, told = connect(sites["A"]), []
     sql(a, "CREATE TABLE t (id integer)")
     for _ in range(2):
-        sql(a, "SET tidemark.request_id = 'once'")
         try:
-            a.cursor().copy_expert(TEXT, io.StringIO("3\n"))
+            a.cursor().copy_expert(f"SET tidemark.request_id = 'once'; {TEXT}", io.StringIO("3\n"))
             told.append("committed")
         except psycopg2.Error as error:
             told.append(error.pgcode)

@@ -3,12 +3,12 @@
 
 Promise: once a transaction may have taken effect, its client is told that it did, or 40003 (P6).
 """
-from common import DIRECT, cluster, connect, sql, verdict
+from common import ONE_SITE, cluster, connect, sql, verdict
 from pipelines import at_once, flushed, query, request
 
 ADD = "INSERT INTO log VALUES (1)"
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     site, wrong = sites["A"], []
     admin = connect(site)
     sql(admin, "SET statement_timeout = '60s'")

@@ -3,13 +3,13 @@
 
 Promises: a repeated block gets 55T05 (P74), and only other statements get 55T06 (P75).
 """
-from common import DIRECT, attempt, cluster, connect, sql, verdict
+from common import ONE_SITE, attempt, cluster, connect, sql, verdict
 
 BLOCK = ["BEGIN", "SELECT 1", "INSERT INTO log VALUES (1)", "COMMIT"]
 
 
 def request(client, id, is_apart, block):
-    texts = [f"SET tidemark.request_id = '{id}'", *block]
+    texts = [f"SET tidemark.request_id = '{id}'; {block[0]}", *block[1:]]
     for text in texts if is_apart else ["; ".join(texts)]:
         if (answer := attempt(client, text)) in ("55T05", "55T06"):
             sql(client, "ROLLBACK")
@@ -17,7 +17,7 @@ def request(client, id, is_apart, block):
     return "done"
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     client, got = connect(sites["A"]), []
     sql(client, "SET statement_timeout = '60s'")
     sql(client, "CREATE TABLE log (n int)")
@@ -26,4 +26,5 @@ with cluster(DIRECT, "--memory", "128") as (_, sites):
         got.append(request(client, is_apart, not is_apart, BLOCK))
         got.append(request(client, is_apart, not is_apart, [text.replace("(1)", "(2)") for text in BLOCK]))
     got.append(sql(client, "SELECT count(*) FROM log")[0][0])
-    verdict(got != ["done", "55T05", "55T06"] * 2 + [2], f"the attempts and the count gave {got}")
+    # A block that comes statement by statement is stopped at its first query, before it has differed.
+    verdict(got != ["done", "55T05", "55T05", "done", "55T05", "55T06", 2], f"the attempts and the count gave {got}")

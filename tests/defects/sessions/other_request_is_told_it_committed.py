@@ -4,7 +4,7 @@
 Promises: other statements or parameters under a used id get 55T06 (P75), and a true repeat is still recognised (P74).
 """
 import importlib.util
-from common import DIRECT, attempt, cluster, connect, not_staged, sql, verdict
+from common import ONE_SITE, attempt, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("psycopg"):
     not_staged("it needs python3-psycopg")
@@ -27,7 +27,7 @@ def pipeline(site, id, *statements):
     return "done"
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     site = sites["A"]
     admin, wrong = connect(site), []
     sql(admin, "SET statement_timeout = '60s'")

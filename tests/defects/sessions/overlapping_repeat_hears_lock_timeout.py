@@ -3,15 +3,15 @@
 
 Promise: once a transaction may have taken effect, its client is told that it did, or 40003 (P6).
 """
-from common import DIRECT, attempt, cluster, connect, sql, verdict
+from common import ONE_SITE, attempt, cluster, connect, sql, verdict
 
 LOCK, ADD = "SELECT pg_advisory_xact_lock(1)", "INSERT INTO log VALUES (1)"
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     first, repeat = connect(sites["A"]), connect(sites["A"])
     sql(first, "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
     for client in first, repeat:
-        sql(client, "SET statement_timeout = '60s'; SET lock_timeout = '50ms'; SET tidemark.request_id = 'booking'"), sql(client, "BEGIN")
+        sql(client, "SET statement_timeout = '60s'; SET lock_timeout = '50ms'"), sql(client, "SET tidemark.request_id = 'booking'; BEGIN")
     sql(first, LOCK), sql(first, ADD)
     told = attempt(repeat, LOCK)
     sql(repeat, "ROLLBACK")

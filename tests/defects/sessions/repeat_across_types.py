@@ -5,7 +5,7 @@ Promises: a repeat gets the first answer, or 55T05 in a block (P74), and other p
 """
 import asyncio, datetime, decimal, importlib.util
 from psycopg2.extensions import parse_dsn
-from common import DIRECT, cluster, connect, not_staged, sql, verdict
+from common import ONE_SITE, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("asyncpg"):
     not_staged("it needs python3-asyncpg")
@@ -35,9 +35,11 @@ CASES = [
 
 
 async def send(connection, table, is_block, value):
-    await connection.execute(f"SET tidemark.request_id = '{table} {is_block}'" + "; BEGIN" * is_block)
+    if is_block:
+        await connection.execute(f"BEGIN; SET tidemark.request_id = '{table} block'")
+    naming = f", tidemark.request_id('{table}')" * (not is_block)
     try:
-        return await connection.fetchval(f"INSERT INTO {table} (k, v) VALUES ($1, $2) RETURNING k", 7, value)
+        return await connection.fetchval(f"INSERT INTO {table} (k, v) VALUES ($1, $2) RETURNING k{naming}", 7, value)
     except asyncpg.PostgresError as error:
         return error.sqlstate
     finally:
@@ -61,6 +63,6 @@ async def main(site):
     return wrong
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     wrong = asyncio.run(main(sites["A"]))
     verdict(bool(wrong), "; ".join(wrong) or "every request was recognised")

@@ -5,14 +5,22 @@ Promise: once a transaction may have taken effect, its client is told that it di
 """
 import itertools
 from concurrent.futures import ThreadPoolExecutor, wait
-from common import DIRECT, attempt, cluster, connect, sql, verdict
+import psycopg2
+from common import ONE_SITE, attempt, cluster, connect, sql, verdict
 
 ADD, numbers, wrong = "INSERT INTO log VALUES (1)", itertools.count(1), []
 
 
 def session(id, setting="", **login):
-    client = connect(site, **login)
-    sql(client, f"SET statement_timeout = '60s'; {setting}; SET tidemark.request_id = '{id}'")
+    """Each text that begins a transaction goes under the id."""
+
+    class Named(psycopg2.extensions.cursor):
+        def execute(self, text):
+            is_first = self.connection.get_transaction_status() == psycopg2.extensions.TRANSACTION_STATUS_IDLE and text != "ROLLBACK"
+            super().execute(f"SET tidemark.request_id = '{id}'; " * is_first + text)
+
+    sql(client := connect(site, **login), f"SET statement_timeout = '60s'; {setting}")
+    client.cursor_factory = Named
     return client
 
 
@@ -24,7 +32,7 @@ def cancelled(client, text):
             client.cancel()
         if running.result() != "57014":
             break
-        sql(client, "ROLLBACK"), sql(client, "SET tidemark.request_id = 'cancel'")
+        sql(client, "ROLLBACK")
     return running.result()
 
 
@@ -40,7 +48,7 @@ def expect(what, told, *due):
     wrong.extend([f"{what} got {told}"] * (told not in due))
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites), ThreadPoolExecutor() as pool:
+with cluster(ONE_SITE, "--memory", "128") as (_, sites), ThreadPoolExecutor() as pool:
     sql(admin := connect(site := sites["A"]), "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
     sql(admin, "CREATE ROLE clerk LOGIN PASSWORD 'secret'; GRANT tidemark_writer TO clerk")
     brief = "SET lock_timeout = '20ms'"

@@ -4,8 +4,8 @@
 It is told, truly, that it has committed (55T05). If it waits midway, and so may yet be another request, it gets 40003 with the position.
 Nothing takes effect twice. Broken: a repeat gets the first answer, and only a block gets 55T05 (P74).
 """
-from common import DIRECT, cluster, connect, not_staged, sql, verdict
-from pipelines import at_once, flushed, message, query, request
+from common import ONE_SITE, cluster, connect, not_staged, sql, verdict
+from pipelines import at_once, flushed, message, query, request, statement
 
 ADD, RANDOM = "INSERT INTO log (n) VALUES (1) RETURNING *", "SELECT random() FROM log LIMIT 1"
 
@@ -14,7 +14,7 @@ def name(id):
     return f"SET tidemark.request_id = '{id}'"
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     site, firsts, again = sites["A"], {}, {}
     admin = connect(site)
     sql(admin, "SET statement_timeout = '60s'")
@@ -30,7 +30,7 @@ with cluster(DIRECT, "--memory", "128") as (_, sites):
     parse, bind = message(b"P", b"s\0" + ADD.encode() + bytes(3)), message(b"B", b"\0s\0" + bytes(6))
     run = message(b"E", bytes(5)) + message(b"S")
     prepare, execute = (parse + message(b"D", b"Ss\0") + message(b"S"), b"Z"), (bind + run, b"Z")
-    twice("described first", unname, prepare, (query(name("described first")), b"Z"), execute, between="ALTER TABLE log ADD note text")
+    twice("described first", unname, prepare, (statement(name("described first")) + execute[0], b"Z"), between="ALTER TABLE log ADD note text")
     portal = (parse + bind + message(b"D", b"P\0") + run, b"Z")
     twice("portal", portal, between="ALTER TABLE log ADD more text")
     block = request(site, "block", *at_once("BEGIN", long := f"{ADD}, repeat('x', 5000)", "COMMIT"))

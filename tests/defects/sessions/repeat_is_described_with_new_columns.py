@@ -5,7 +5,7 @@ Promise: a repeat gets the first answer (P74). The driver keeps the statement, s
 """
 import asyncio, importlib.util
 from psycopg2.extensions import parse_dsn
-from common import DIRECT, cluster, connect, not_staged, sql, verdict
+from common import ONE_SITE, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("asyncpg"):
     not_staged("it needs python3-asyncpg")
@@ -16,16 +16,15 @@ async def insert(site, *ids):
     login = {name: parse_dsn(site["dsn"])[name] for name in ("host", "port", "user", "password")}
     connection, told = await asyncpg.connect(**login, database="tidemark", server_settings={"statement_timeout": "60s"}), []
     for id in ids:
-        await connection.execute(f"SET tidemark.request_id = '{id}'")
         try:
-            told.append(tuple(await connection.fetchrow("INSERT INTO log (n) VALUES ($1) RETURNING *", id)))
+            told.append(tuple(await connection.fetchrow(f"INSERT INTO log (n) VALUES ($1) RETURNING tidemark.request_id('{id}'), *", id))[1:])
         except asyncpg.PostgresError as error:
             told.append(error.sqlstate)
     await connection.close()
     return told
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     admin = connect(sites["A"])
     sql(admin, "SET statement_timeout = '60s'")
     sql(admin, "CREATE TABLE log (n int)")

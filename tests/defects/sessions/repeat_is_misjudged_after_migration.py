@@ -6,9 +6,10 @@ A statement that now fails at Parse, or at the start of COPY, has not shown its 
 Promises: a repeat gets the first answer (P74), and other parameters or COPY data under a used id get 55T06 (P75).
 Another request may also get the statement's own error, since that says "no effect" too.
 """
-import asyncio, importlib.util, io
+import asyncio, contextlib, importlib.util, io
+import psycopg2
 from psycopg2.extensions import parse_dsn
-from common import DIRECT, cluster, connect, not_staged, sql, verdict
+from common import ONE_SITE, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("asyncpg"):
     not_staged("it needs python3-asyncpg")
@@ -16,11 +17,14 @@ import asyncpg
 
 
 def insert(connection, table, value):
-    return connection.execute(f"INSERT INTO {table} (n) VALUES ($1)", value)
+    return connection.execute(f"INSERT INTO {table} (n) VALUES ($1) RETURNING tidemark.request_id('{table}')", value)
 
 
 def copy(connection, table, value):
-    return connection.copy_to_table(table, source=io.BytesIO(b"%d\n" % value), columns=["n"])
+    """asyncpg has no call for a COPY with other statements in its string."""
+    with contextlib.closing(connect(sites["A"])) as client, client.cursor() as cursor:
+        cursor.copy_expert(f"SET tidemark.request_id = '{table}'; COPY {table} (n) FROM STDIN", io.BytesIO(b"%d\n" % value))
+        return asyncio.sleep(0, f"COPY {cursor.rowcount}")
 
 
 # The first attempt sends 5.
@@ -35,15 +39,16 @@ CASES = [
 async def send(login, request, table, value):
     connection = await asyncpg.connect(host=login["host"], port=login["port"], user=login["user"], password=login["password"], database="tidemark")
     try:
-        await connection.execute(f"SET tidemark.request_id = '{table}'")
         return await request(connection, table, value)
     except asyncpg.PostgresError as error:
         return error.sqlstate
+    except psycopg2.Error as error:
+        return error.pgcode
     finally:
         await connection.close()
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     admin, login, wrong = connect(sites["A"]), parse_dsn(sites["A"]["dsn"]), []
     for number, (name, request, change, value, due) in enumerate(CASES):
         sql(admin, f"CREATE TABLE t{number} (n integer)")

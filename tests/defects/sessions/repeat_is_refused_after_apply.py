@@ -21,8 +21,8 @@ PASSING = ["40001", "40003", "53T01", "55T01", "55T02", "57014"]
 def send(id, texts):
     deadline = time.monotonic() + 120
     while True:
-        sql(a := connect(sites["A"]), f"SET tidemark.direct_connection = on; SET tidemark.request_id = '{id}'")
-        told = next((got for text in texts if isinstance(got := attempt(a, text), str)), "done")
+        a, named = connect(sites["A"]), [f"SET tidemark.request_id = '{id}'; {texts[0]}", *texts[1:]]
+        told = next((got for text in named if isinstance(got := attempt(a, text), str)), "done")
         a.close()
         if told not in PASSING or time.monotonic() > deadline:
             return told

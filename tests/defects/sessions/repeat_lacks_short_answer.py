@@ -3,13 +3,13 @@
 
 Promise: a repeat gets the first answer and position (P74). It must never get the answer to another statement, or a lock that it lacks.
 """
-from common import DIRECT, attempt, cluster, connect, sql, verdict
+from common import ONE_SITE, attempt, cluster, connect, sql, verdict
 from pipelines import at_once, flushed, query, request
 
 ADD, READ, TRY = "INSERT INTO log VALUES (1) RETURNING random()", "SELECT count(*) FROM log", "SELECT pg_try_advisory_xact_lock(1)"
 WAIT = "SELECT pg_advisory_xact_lock(1) IS NULL AS it"
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     site, wrong = sites["A"], []
     sql(admin := connect(site), "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
 
@@ -33,8 +33,8 @@ with cluster(DIRECT, "--memory", "128") as (_, sites):
 
     block("lock", TRY, ADD), block("catalogs", "SELECT count(*) FROM pg_class", ADD), block("undone", "SAVEPOINT a", ADD, "ROLLBACK TO a", ADD)
     sql(admin, "SELECT pg_advisory_lock(1)")
-    sql(client := connect(site), "SET statement_timeout = '60s'; SET lock_timeout = '20ms'; SET tidemark.request_id = 'dropped'")
-    for text in "BEGIN", "SAVEPOINT a", WAIT, "ROLLBACK TO a", "RELEASE a", "SELECT 1 = 1 AS it", ADD, "COMMIT":
+    sql(client := connect(site), "SET statement_timeout = '60s'; SET lock_timeout = '20ms'")
+    for text in "BEGIN; SET tidemark.request_id = 'dropped'", "SAVEPOINT a", WAIT, "ROLLBACK TO a", "RELEASE a", "SELECT 1 = 1 AS it", ADD, "COMMIT":
         attempt(client, text)
     for id, text in ("lock", TRY), ("catalogs", ADD), ("undone", ADD), ("dropped", WAIT):
         expect(f"what begins like the block of {id}", request(site, id, *flushed(text)), "40003")

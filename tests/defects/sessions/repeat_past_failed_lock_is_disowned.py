@@ -3,18 +3,18 @@
 
 Promise: a repeated block gets 55T05, and only another request gets 55T06 (P74, P75).
 """
-from common import DIRECT, attempt, cluster, connect, not_staged, sql, verdict
+from common import ONE_SITE, attempt, cluster, connect, not_staged, sql, verdict
 
-STEPS = "BEGIN", "SET LOCAL lock_timeout = '20ms'", "SAVEPOINT a", "SELECT pg_advisory_xact_lock(1)", "ROLLBACK TO a", "INSERT INTO log VALUES (1)", "COMMIT"
+STEPS = "BEGIN; SET tidemark.request_id = 'booking'", "SET LOCAL lock_timeout = '20ms'", "SAVEPOINT a", "SELECT pg_advisory_xact_lock(1)", "ROLLBACK TO a", "INSERT INTO log VALUES (1)", "COMMIT"
 
 
 def errors(site, steps):
     client = connect(site)
-    sql(client, "SET statement_timeout = '60s'; SET tidemark.request_id = 'booking'")
+    sql(client, "SET statement_timeout = '60s'")
     return [told for text in steps if isinstance(told := attempt(client, text), str)]
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     admin = connect(sites["A"])
     sql(admin, "CREATE TABLE log (n int)"), sql(admin, "SELECT pg_advisory_lock(1)")
     if (first := errors(sites["A"], STEPS)) != ["55P03"]:

@@ -4,7 +4,7 @@
 A FETCH that ran the calls before it made the transaction an interactive one, whose repeat gets 55T05.
 """
 import importlib.util
-from common import DIRECT, cluster, connect, not_staged, sql, verdict
+from common import ONE_SITE, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("psycopg"):
     not_staged("it needs python3-psycopg")
@@ -30,7 +30,7 @@ def send(site, way, is_pipeline):
         return error.sqlstate
 
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, v int); INSERT INTO t VALUES ('A', 0)")
     wrong = []
     for before, case in enumerate((way, is_pipeline) for way in ("ALL", "ABSOLUTE 1") for is_pipeline in (False, True)):

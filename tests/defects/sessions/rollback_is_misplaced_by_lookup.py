@@ -4,12 +4,12 @@
 Promise: a repeated block gets 55T05, and only another request gets 55T06 (P74, P75).
 """
 from itertools import product
-from common import DIRECT, attempt, cluster, connect, not_staged, sql, verdict
+from common import ONE_SITE, attempt, cluster, connect, not_staged, sql, verdict
 from pipelines import at_once, flushed, query, request
 
 ONE, TWO = "INSERT INTO log VALUES (1)", "INSERT INTO log VALUES (2)"
 KEEPS = {1: [ONE, "SAVEPOINT a", TWO, "ROLLBACK TO a", "COMMIT"], 2: ["SAVEPOINT a", ONE, "ROLLBACK TO a", TWO, "COMMIT"]}
-LOOKUPS = "SELECT 1", "SELECT count(*) FROM pg_class"
+LOOKUPS = ["SELECT count(*) FROM pg_class"]
 WAYS = {
     "in the block": lambda lookup, rest: at_once("BEGIN", lookup, *rest),
     "before BEGIN": lambda lookup, rest: flushed(lookup)[:1] + at_once("BEGIN", *rest),
@@ -18,7 +18,7 @@ WAYS = {
 }
 OPEN, WAIT = "BEGIN; SET lock_timeout = '20ms'; SAVEPOINT a", "SELECT pg_advisory_xact_lock(1)"
 
-with cluster(DIRECT, "--memory", "128") as (_, sites):
+with cluster(ONE_SITE, "--memory", "128") as (_, sites):
     site, wrong, due = sites["A"], [], []
     sql(admin := connect(site), "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
     for id, (lookup, way, kept) in enumerate(product(LOOKUPS, ["in one string", "before BEGIN"], KEEPS)):
@@ -33,8 +33,8 @@ with cluster(DIRECT, "--memory", "128") as (_, sites):
     # The first attempt also drops a call, which times out.
     sql(admin, "SELECT pg_advisory_lock(1)")
     for id, lookup in enumerate(LOOKUPS, len(due)):
-        sql(client := connect(site), f"SET statement_timeout = '60s'; SET lock_timeout = '20ms'; SET tidemark.request_id = '{id}'")
-        told = [attempt(client, text) for text in ("BEGIN", lookup, "SAVEPOINT a", WAIT, "ROLLBACK TO a", ONE, "COMMIT")]
+        sql(client := connect(site), "SET statement_timeout = '60s'; SET lock_timeout = '20ms'")
+        told = [attempt(client, text) for text in (f"BEGIN; SET tidemark.request_id = '{id}'", lookup, "SAVEPOINT a", WAIT, "ROLLBACK TO a", ONE, "COMMIT")]
         if [it for it in told if isinstance(it, str)] != ["55P03"]:
             not_staged(f"the first attempt got {told}")
         due.append((1,))

@@ -224,7 +224,7 @@ impl Workload<'_> {
             statements.push(statements::stamp(&mut self.dice));
         }
         let has_id = self.dice.chance(0.3);
-        // Otherwise the client sets the id in an exchange of its own.
+        // Otherwise the client sets the id ahead of the first exchange.
         if has_id && self.dice.chance(0.4) {
             let (id, text) = (format!("r{}", self.dice.request), "SELECT set_config('tidemark.request_id', $1, false)");
             let statement = match self.dice.chance(0.5) {

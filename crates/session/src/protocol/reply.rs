@@ -121,6 +121,10 @@ pub fn result_description(out: &mut Vec<u8>, columns: Option<&[Column]>, formats
 }
 
 pub fn row_description(out: &mut Vec<u8>, columns: &[Column], formats: &Formats) {
+    row_description_with_sizes(out, columns, formats, |column| column.of.size());
+}
+
+pub fn row_description_with_sizes(out: &mut Vec<u8>, columns: &[Column], formats: &Formats, size: fn(&Column) -> i16) {
     message(out, ROW_DESCRIPTION, |out| {
         out.put_u16(columns.len() as u16);
         for (index, column) in columns.iter().enumerate() {
@@ -129,7 +133,7 @@ pub fn row_description(out: &mut Vec<u8>, columns: &[Column], formats: &Formats)
             out.put_u32(table);
             out.put_i16(number);
             out.put_u32(column.of.oid());
-            out.put_i16(column.of.size());
+            out.put_i16(size(column));
             out.put_i32(column.modifier.typmod());
             out.put_u16(formats.is_binary(index).into());
         }

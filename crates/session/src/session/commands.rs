@@ -196,7 +196,7 @@ impl<H: Host> Session<H> {
                 self.settings.reset_all()?;
                 // It commits at once, so that no later error in its pipeline brings the settings back.
                 self.settings.end_transaction(true);
-                (self.block.read_only, self.id_for_rerun) = (None, None);
+                self.block.read_only = None;
                 self.statements.remove_named();
                 self.cursors.close_all(false);
                 self.runner.locks.release_for_session();
@@ -236,10 +236,7 @@ impl<H: Host> Session<H> {
                 let message = "SET LOCAL tidemark.request_id must be called before any query";
                 Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message))
             }
-            "tidemark.request_id" => {
-                (self.exchange.has_set_request_id, self.block.has_set_request_id) = (true, true);
-                self.settings.set(name, value, local)
-            }
+            "tidemark.request_id" => self.settings.set(name, value, local),
             _ => {
                 let before = self.settings.changed.clone();
                 self.settings.set(name, value, local).map(|()| self.note_settings(before.as_deref()))

@@ -10,6 +10,7 @@ use tidemark_sql::{Command, Description};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 
 use super::commands::{Protocol, parameter_oids};
+use super::cut_requests::bounded_size;
 use super::{Failure, Session};
 use crate::block::BlockStatus;
 use crate::job::TimeLimit;
@@ -162,7 +163,6 @@ impl<H: Host> Session<H> {
             Ok((Ok(now), position)) if now.parameters != statement.parameters => {
                 self.history.note_seen(position);
                 self.statements.note_outdated(statement);
-                self.id_for_rerun = self.settings.request_id.clone().map(|request_id| (request_id, statement.clone()));
                 errors::parameter_types_changed()
             }
             Ok(_) => error,
@@ -200,9 +200,7 @@ impl<H: Host> Session<H> {
         let name = name.unwrap_or_default();
         if target_type == STATEMENT {
             Box::pin(self.confirm_parameter_types(&name)).await?;
-            if self.has_request_id() {
-                Box::pin(self.describe_as_first_answer(&name)).await?;
-            }
+            Box::pin(self.describe_as_first_answer(&name)).await?;
         }
         let (out, has_failed) = (&mut self.replies.output, self.block.status == BlockStatus::Failed);
         let (prepared, formats) = match target_type {
@@ -223,7 +221,14 @@ impl<H: Host> Session<H> {
             }
             other => return Err(violation(format!("invalid DESCRIBE message subtype {other}"))),
         };
-        reply::result_description(out, prepared.columns().as_deref(), formats);
+        let prepared = prepared.clone();
+        match prepared.columns().filter(|_| self.settings.is_jdbc()) {
+            Some(columns) => {
+                reply::row_description_with_sizes(out, &columns, formats, bounded_size);
+                self.note_columns(&columns);
+            }
+            None => reply::result_description(out, prepared.columns().as_deref(), formats),
+        }
         Ok(None)
     }
 
@@ -248,6 +253,7 @@ impl<H: Host> Session<H> {
             self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
         self.block.check_accepts(prepared.command())?;
         self.show_execution(&prepared);
+        self.exchange.statements += 1;
         let fetch =
             |cursor, formats| Fetch { cursor, formats, rows_max: rows_max.map_or(usize::MAX, |it| it as usize) };
         match (&prepared.kind, progress) {

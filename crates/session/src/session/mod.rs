@@ -5,10 +5,10 @@
 
 mod commands;
 mod cursors;
+mod cut_requests;
 mod extended;
 mod named;
 mod parameter_types;
-mod refused_id;
 mod repeats;
 mod rollback;
 mod simple;
@@ -21,14 +21,13 @@ use std::time::Duration;
 use tidemark_base::{Access, MemoryPool, Moment, Position, Workload};
 use tidemark_core::Refusal;
 use tidemark_core::{Sender, Wait};
-use tidemark_executor::{Call, Identity, Input, Nesting, Program, Statement, catch_panic};
+use tidemark_executor::{Call, Identity, Input, Nesting, Program, catch_panic};
 use tidemark_sql::Description;
 use tidemark_sql::SetCounters;
 use tidemark_sql::setting::LOGIN_TIME_ZONE;
 use tidemark_value::{ChangedSettings, Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
-use self::refused_id::RefusedId;
 use crate::block::{Block, BlockStatus};
 use crate::cursors::{Change, Cursors};
 use crate::history::History;
@@ -94,11 +93,9 @@ pub struct Session<H: Host> {
     replies: Replies,
     history: History,
     exchange: Exchange,
-    /// The request id of a transaction that failed because a statement must be prepared again, and its first statement. Drivers
-    /// do that and send it again unasked, so on a direct connection the id goes to the next query if that is the same.
-    id_for_rerun: Option<(String, Arc<Statement>)>,
-    /// Set if a request id has been refused, and the client may have sent all that followed without hearing of that.
-    refused_id: Option<Box<RefusedId>>,
+    /// These two are for [`cut_requests`]. The first is of the widest row that JDBC has been told of.
+    row_bytes_max: usize,
+    has_waited_for_rest: bool,
     /// The next messages, if they have been taken from the host in search of a request id.
     read_ahead: VecDeque<Result<Frame, Hangup>>,
 }
@@ -110,7 +107,8 @@ struct Exchange {
     /// After an error in the extended protocol, all is ignored until the next Sync.
     is_skipping: bool,
     wants_flush: bool,
-    has_set_request_id: bool,
+    /// How many Executes it has had.
+    statements: usize,
     /// Whether the latest message is a Parse or a Describe, which a Bind may follow.
     is_preparing: bool,
     unsent: Unsent,
@@ -139,8 +137,8 @@ impl<H: Host> Session<H> {
             replies: Replies::new(memory.clone()),
             history: History::new(login.position),
             exchange: Exchange::default(),
-            id_for_rerun: None,
-            refused_id: None,
+            row_bytes_max: 0,
+            has_waited_for_rest: false,
             read_ahead: VecDeque::new(),
             runner: Runner::new(host, shared, login.location, login.identity, sender, login.watch, memory.reserve()),
             memory,
@@ -174,9 +172,6 @@ impl<H: Host> Session<H> {
         let Some(frame) = next.transpose()? else { return self.await_input().await };
         self.exchange.is_preparing = matches!(frame.tag, tag::PARSE | tag::DESCRIBE);
         self.exchange.has_begun = true;
-        if let Some(refused) = &mut self.refused_id {
-            refused.is_extended |= frame.tag == tag::SYNC;
-        }
         let ends_exchange = match frame.tag {
             tag::TERMINATE => return Err(Hangup::Quiet),
             tag::SYNC => true,
@@ -192,6 +187,8 @@ impl<H: Host> Session<H> {
             {
                 return Err(hangup);
             }
+            // Its request may be on the way, and must not run with no id.
+            Err(Failure::Error(error)) if error == errors::stray_request_id() => return Err(error.into()),
             Err(Failure::Error(error)) => Box::pin(self.fail(error)).await,
         }
         self.settle_locks().await;
@@ -202,7 +199,10 @@ impl<H: Host> Session<H> {
         let unsent = std::mem::take(&mut self.exchange.unsent);
         match frame.tag {
             tag::SYNC if self.exchange.is_skipping => {}
-            tag::SYNC => self.answer_or_commit().await?,
+            tag::SYNC => {
+self.require_whole_pipeline()?;
+self.answer_or_commit().await?
+}
             tag::FLUSH => self.exchange.wants_flush = true,
             // What a client still sends of a COPY that has failed.
             tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL => {}
@@ -244,7 +244,7 @@ impl<H: Host> Session<H> {
     /// Whether the next query may come under a request id.
     fn has_request_id(&self) -> bool {
         let is_named = self.block.transaction.as_ref().is_some_and(|transaction| transaction.has_request_id());
-        is_named || self.settings.request_id.is_some() || self.block.request_id.is_some() || self.id_for_rerun.is_some()
+        is_named || self.settings.request_id.is_some() || self.block.request_id.is_some()
     }
 
     /// Counts the replies beyond the first `written` bytes, if they are stuck behind a gap.
@@ -307,9 +307,6 @@ impl<H: Host> Session<H> {
     /// Sends ReadyForQuery.
     async fn end_exchange(&mut self) -> Result<(), Hangup> {
         self.exchange = Exchange::default();
-        if self.refused_id.is_some() && self.read_ahead.is_empty() {
-            Box::pin(self.await_rest_of_refused_request()).await;
-        }
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
         }
@@ -373,7 +370,7 @@ impl<H: Host> Session<H> {
             (Input::Parameters(values), None) => repeats::own_request_id(&call.statement.text, values)?,
             _ => None,
         };
-        call.is_lookup = own_id.is_none() && (call.is_lookup || self.may_be_pools_ping(&call.statement));
+        call.is_lookup &= own_id.is_none();
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         self.block.transaction = Some(transaction);
         if !call.is_lookup {
@@ -382,13 +379,8 @@ impl<H: Host> Session<H> {
         let transaction = self.block.transaction.as_mut().expect("it has just been put back");
         // A driver may send a look-up of its own between the SET and the query that the id is for.
         if !call.is_lookup {
-            let rerun = self.id_for_rerun.take().filter(|(_, statement)| statement.text == call.statement.text);
-            let rerun = rerun.filter(|_| own_id.is_none() && self.settings.is_direct_connection);
-            let request_id = self.settings.take_request_id().or(rerun.map(|(request_id, _)| request_id));
+            let request_id = self.settings.take_request_id();
             request_id.into_iter().chain(own_id).try_for_each(|request_id| transaction.name(request_id))?;
-            if self.refused_id.is_some() && !transaction.has_request_id() {
-                return Err(errors::behind_refused_id());
-            }
         }
         transaction.add(call, self.exchange.arrived, &self.settings)?;
         transaction.known = known.cloned();
@@ -486,12 +478,7 @@ impl<H: Host> Session<H> {
         match self.block.has_begun() {
             true => Box::pin(self.execute_calls(Ending::StayOpen)).await,
             // Its client would take the next transaction for safe to repeat.
-            false if self.settings.has_local_request_id() => {
-                self.note_refused_id();
-                let message = "a local tidemark.request_id would end with this transaction, and name no query";
-                Err(SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message)
-                    .with_hint("Send it together with its query, or after BEGIN, or do not make it local."))
-            }
+            false if self.settings.has_local_request_id() => Err(errors::stray_request_id()),
             false => self.end_transaction(Ending::Commit).await,
         }
     }
@@ -576,7 +563,6 @@ impl<H: Host> Session<H> {
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
-        let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
         let is_replayed = ending == Ending::Commit && transaction.has_written();
         self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
         let standby = transaction.await_standby(self.settings.awaits_standby);
@@ -619,9 +605,6 @@ impl<H: Host> Session<H> {
                 let mut error = self.runner.explain(&cause);
                 if is_replayed && error.code == sqlstate::QUERY_CANCELED && limit.has_timed_out(self.host().now()) {
                     error = errors::with_hint_on_replay(error);
-                }
-                if matches!(cause, Cause::StaleStatement(..)) {
-                    self.id_for_rerun = request;
                 }
                 self.history.note_failure(cause, results.as_ref().map(|it| &it.receipt));
                 (results, Some(error))

@@ -1,4 +1,4 @@
-//! Gets a request to the leader under its id, although a pool or a change of the schema has come in between.
+//! Gets a request to the leader under its id, although a change of the schema has come in between.
 //!
 //! After a migration a repeat may fail at Parse or Bind, before it has shown its values. That error would tell its client that
 //! nothing was written. So the statement is given the types that it had at the first attempt, as if it had been prepared then,
@@ -15,7 +15,6 @@ use tidemark_value::{Result, SqlError, Type, Value};
 use super::Session;
 use super::commands::request_id;
 use super::parameter_types::with_types;
-use crate::block::BlockStatus;
 use crate::parameters::SentParameters;
 use crate::protocol::{Frame, Hangup, tag};
 use crate::statements::{Kind, Prepared, TypesState};
@@ -32,16 +31,7 @@ impl<H: Host> Session<H> {
         if self.block.transaction.as_ref().is_some_and(|transaction| transaction.has_only_looked_up_under_id()) {
             return Ok(());
         }
-        // A COMMIT that fails ends its block.
-        self.block.status = BlockStatus::None;
-        self.note_refused_id();
         Err(errors::stray_request_id())
-    }
-
-    /// A pool may test the connection between the SET of an id and the query that it is for. It sends that test apart from the SET, perhaps in a block of its own.
-    pub(super) fn may_be_pools_ping(&self, statement: &Statement) -> bool {
-        let is_apart = !self.exchange.has_set_request_id && !self.block.has_set_request_id;
-        self.settings.request_id.is_some() && is_apart && statement.is_ping()
     }
 
     /// `described` is what came of describing the statement under the present schema.
@@ -106,10 +96,9 @@ impl<H: Host> Session<H> {
 
     /// The id that a statement with this `text` would run under, unless that is known to be unused.
     fn unchecked_request_id(&self, text: &str) -> Option<String> {
-        let rerun = self.id_for_rerun.as_ref().filter(|(_, it)| it.text == text).map(|(id, _)| id);
-        let unchecked = self.block.transaction.as_ref().filter(|it| it.may_be_repeat()).and_then(|it| it.request());
-        let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).or(rerun).cloned();
-        own_request_id(text, &[]).ok().flatten().or(request_id).or(unchecked.map(|(id, _)| id))
+        let unchecked = self.block.transaction.as_ref().filter(|it| it.may_be_repeat()).and_then(|it| it.request_id());
+        let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).cloned();
+        own_request_id(text, &[]).ok().flatten().or(request_id).or(unchecked)
     }
 
     /// How the statement was described at the first attempt, if the request id is used and its transaction had one with this `text`.

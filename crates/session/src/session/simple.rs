@@ -21,6 +21,11 @@ impl<H: Host> Session<H> {
         let query = self.runner.watch.begin_text(frame.decode::<Query>()?.query, self.exchange.arrived);
         let split = self.runner.split(query, self.settings.statement_timeout).await;
         let (query, parts) = split.inspect_err(|error| self.drop_request_id(error))?;
+        if self.settings.is_jdbc()
+            && let [(range, command)] = &parts[..]
+        {
+            Box::pin(self.require_whole_string(&query[range.clone()], command)).await?;
+        }
         self.statements.remove("");
         if parts.is_empty() {
             reply::bare(&mut self.replies.output, reply::EMPTY_QUERY);

@@ -274,10 +274,9 @@ impl Transaction {
         self.demands.read.freshness = self.demands.read.freshness.and(Freshness { max_lag: None, after });
     }
 
-    /// Its request id, with the first statement that the id stands for.
-    pub fn request(&self) -> Option<(String, Arc<Statement>)> {
-        let request_id = self.request_id.clone()?;
-        Some((request_id, self.program.calls.iter().find(|call| !call.is_lookup)?.statement.clone()))
+    /// Its request id, once it has a statement that the id stands for.
+    pub fn request_id(&self) -> Option<String> {
+        self.request_id.clone().filter(|_| self.program.calls.iter().any(|call| !call.is_lookup))
     }
 
     /// For the calls that it is about to run, and its commit. A repeat learns of the first attempt at its first answer, so it must

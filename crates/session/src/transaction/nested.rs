@@ -9,7 +9,7 @@ use tidemark_executor::{Answer, Call, Nesting, error_digest};
 use tidemark_value::SqlError;
 
 use super::interactive::Interactive;
-use super::{Start, Transaction};
+use super::{Demands, Start, Transaction};
 
 impl Transaction {
     pub fn call_count(&self) -> usize {
@@ -55,26 +55,67 @@ impl Transaction {
                 memory: memory(),
             }))
         });
+        // Every field is named, so that none which is added later can be forgotten.
+        let Self {
+            location: _,
+            began: _,
+            program,
+            request_id,
+            has_tried_to_write,
+            ends_unlike_first,
+            awaits_request_id,
+            calls_before_block,
+            dropped_calls,
+            early_answers,
+            is_repeating,
+            has_gone_back,
+            has_seen_present,
+            confirmed_reads,
+            has_unchecked_error,
+            answered_at,
+            client_time,
+            answered,
+            schema_changes,
+            failed_calls,
+            demands,
+            // These are of the unanswered calls.
+            unanswered_bytes: _,
+            known: _,
+            // These are of its snapshot. The copy replays its calls on another, and asks for its id again.
+            interactive: _,
+            request_id_checked_for: _,
+            memory: _,
+            // Its lease ends with it. The copy keeps how it was asked for.
+            remedy: _,
+            earlier_rehearsal: _,
+        } = self;
         // A ROLLBACK TO may have changed the last call since it was copied.
         spare.program.calls.pop();
         let first_new = spare.call_count();
-        spare.program.calls.extend_from_slice(&self.program.calls[first_new..self.answered]);
-        spare.schema_changes = self.schema_changes.iter().copied().filter(|&index| index < self.answered).collect();
-        spare.failed_calls.clone_from(&self.failed_calls);
+        spare.program.calls.extend_from_slice(&program.calls[first_new..*answered]);
+        spare.program.filled_stocks.clone_from(&program.filled_stocks);
+        spare.schema_changes = schema_changes.iter().copied().filter(|index| index < answered).collect();
+        spare.failed_calls.clone_from(failed_calls);
         spare.earlier_rehearsal = self.rehearsal().cloned();
-        spare.request_id.clone_from(&self.request_id);
-        spare.dropped_calls.clone_from(&self.dropped_calls);
+        spare.request_id.clone_from(request_id);
+        spare.dropped_calls.clone_from(dropped_calls);
         if self.has_request_id() {
-            spare.dropped_calls.add(self.answered, self.unanswered());
+            spare.dropped_calls.add(*answered, self.unanswered());
         }
-        spare.program.filled_stocks.clone_from(&self.program.filled_stocks);
-        (spare.is_repeating, spare.calls_before_block) =
-            (self.is_repeating, self.calls_before_block.min(self.answered));
-        (spare.answered, spare.demands.read) = (self.answered, self.demands.read);
-        (spare.has_seen_present, spare.has_unchecked_error) = (self.has_seen_present, self.has_unchecked_error);
-        spare.demands.awaits_standby |= self.demands.awaits_standby;
-        spare.demands.may_hold_writes |= self.demands.may_hold_writes;
-        spare.confirmed_reads.clone_from(&self.confirmed_reads);
+        if spare.early_answers.count() != early_answers.count() || early_answers.has_overflowed() {
+            spare.early_answers.clone_from(early_answers);
+            spare.memory.force(early_answers.bytes());
+        }
+        // Nobody will know what the calls that are lost would have written.
+        spare.has_tried_to_write =
+            *has_tried_to_write || self.unanswered().iter().any(|call| !call.read_only && !call.is_lookup);
+        (spare.ends_unlike_first, spare.awaits_request_id) = (*ends_unlike_first, *awaits_request_id);
+        (spare.is_repeating, spare.has_gone_back) = (*is_repeating, *has_gone_back);
+        (spare.answered, spare.calls_before_block) = (*answered, *calls_before_block.min(answered));
+        (spare.has_seen_present, spare.has_unchecked_error) = (*has_seen_present, *has_unchecked_error);
+        (spare.answered_at, spare.client_time) = (*answered_at, *client_time);
+        spare.demands = Demands { timeout: None, ..demands.clone() };
+        spare.confirmed_reads.clone_from(confirmed_reads);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));
         spare
     }

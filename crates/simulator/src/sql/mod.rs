@@ -466,7 +466,6 @@ impl Simulation {
             Settings::inherited(&Default::default(), &plan.settings).expect("a plan's settings are valid");
         settings.set(tidemark_sql::setting::SCOPE, "held").expect("that is a scope");
         settings.freshness.after = Some(sql.schema);
-        settings.is_direct_connection = true;
         let identity = is_reader.then(|| Arc::new(reader()));
         let login = Login {
             watch: Default::default(),

@@ -243,14 +243,16 @@ impl Request {
             steps.push(step);
         }
         steps.extend(self.style.is_block.then(|| vec![plain(if self.rolls_back { "ROLLBACK" } else { "COMMIT" })]));
+        if let Some(number) = self.request_id {
+            steps[0].insert(0, plain(&format!("SET tidemark.request_id = 'request-{number}'")));
+        }
         if !self.style.is_interactive {
             steps = vec![steps.concat()];
         }
 
-        let request_id = self.request_id.map_or_else(String::new, |number| format!("request-{number}"));
         let timeout_ms = self.timeout.unwrap_or_default().as_millis();
         let settings = format!(
-            "SET tidemark.scope = 'held'; SET tidemark.request_id = '{request_id}'; SET statement_timeout = {timeout_ms}"
+            "SET tidemark.scope = 'held'; SET statement_timeout = {timeout_ms}"
         );
         let exchange = |frames, ends_transaction| Exchange { frames, ends_transaction };
         let mut exchanges = VecDeque::from([exchange(vec![wire::query(&settings)], false)]);

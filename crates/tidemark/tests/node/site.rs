@@ -166,15 +166,8 @@ impl Site {
     /// Returns once `sql` has been acknowledged, and has taken effect once.
     pub async fn write(&self, node: usize, sql: &str) {
         let began = Instant::now();
-        let request_id = format!(
-            "SET tidemark.direct_connection = on; SET tidemark.request_id = '{}'",
-            crc32fast::hash(sql.as_bytes())
-        );
-        let attempt = async || {
-            let client = self.connect(node).await?;
-            client.batch_execute(&request_id).await?;
-            client.batch_execute(sql).await
-        };
+        let request = format!("SET tidemark.request_id = '{}'; {sql}", crc32fast::hash(sql.as_bytes()));
+        let attempt = async || self.connect(node).await?.batch_execute(&request).await;
         while let Err(error) = attempt().await {
             assert!(began.elapsed() < PATIENCE, "the write keeps failing: {error:?}");
             tokio::time::sleep(Duration::from_millis(20)).await;

@@ -49,7 +49,7 @@ const TWO_SITES: &str = r#"
 const POSITION: &str = "SHOW tidemark.position";
 
 fn start() -> (Cluster, Wire, Wire) {
-    let cluster = Cluster::start("[sites]\nA = 1\n[settings]\ndirect_connection = true\n", SCHEMA);
+    let cluster = Cluster::start("[sites]\nA = 1\n", SCHEMA);
     let (first, second) = (Wire::connect(&cluster.dsn("A")), Wire::connect(&cluster.dsn("A")));
     (cluster, first, second)
 }
@@ -146,7 +146,7 @@ fn a_repeated_request_gets_the_first_answer_and_position() {
     let position = wire.value(POSITION);
     assert_eq!(wire.value(&take), "8", "the id is for one transaction only");
 
-    other.check(name, "SET; idle");
+    other.name("r1");
     other.parse("", &take).bind("", "", &[], true).execute("", 0);
     other.check_sync(r"parsed; bound; [\x00\x00\x00\t]; UPDATE 1; idle");
     assert_eq!(other.value(POSITION), position);

@@ -1,4 +1,4 @@
-//! By default no request id is left on an idle connection, which a pooler may give to another client.
+//! No request id is left on an idle connection, which a pooler may give to another client.
 
 use super::*;
 
@@ -23,11 +23,11 @@ fn an_id_that_would_outlast_its_transaction_is_refused() {
         format!("BEGIN; {NAME}; COMMIT"),
         format!("{TAKE}; {NAME}"),
         format!("BEGIN; {TAKE}; SAVEPOINT s; {NAME}; ROLLBACK TO s; COMMIT"),
-        format!("SET LOCAL tidemark.direct_connection = on; {NAME}"),
     ] {
-        let replies = wire.query(&text).replies();
-        assert!(replies.ends_with("!25P01; idle"), "{text}: {replies}");
-        assert_eq!([wire.value("SHOW tidemark.request_id"), wire.value(FREE)], ["", "10"], "{text}");
+        // What was sent behind it must not run with no id.
+        let replies = Wire::connect(&cluster.dsn("A")).query(&text).query(TAKE).replies();
+        assert!(replies.ends_with("25P01; gone"), "{text}: {replies}");
+        assert_eq!(wire.value(FREE), "10", "{text}");
     }
     for text in [format!("BEGIN; {NAME}; ROLLBACK"), format!("{NAME}; SET nonsense = 1")] {
         assert!(wire.query(&text).replies().ends_with("idle"));
@@ -90,14 +90,29 @@ fn the_id_of_an_outdated_statement_does_not_go_to_the_next_client() {
 }
 
 #[test]
-fn a_direct_connection_may_set_an_id_alone_and_is_the_same_request() {
-    let (cluster, mut admin) = start();
-    let mut pooled = log_in_as(&cluster, "A", "desk", "tidemark_writer");
-    admin.check("ALTER ROLE desk SET tidemark.direct_connection = on", "ALTER ROLE; idle");
-    let mut direct = connect_as(&cluster, "A", "desk");
-    direct.check(NAME, "SET; idle");
-    assert_eq!(direct.value("SELECT take(1)"), "9");
-    assert_eq!(pooled.value(&format!("{NAME}; SELECT take(1)")), "9");
+fn what_a_backup_says_of_direct_connections_is_taken_and_has_no_effect() {
+    let cluster = Cluster::start("[sites]\nA = 1\n[settings]\ndirect_connection = true\n", SCHEMA);
+    log_in_as(&cluster, "A", "desk", "tidemark_writer");
+    let mut admin = Wire::connect(&cluster.dsn("A"));
+    admin.check("ALTER ROLE desk SET tidemark.direct_connection = 'on'", "ALTER ROLE; idle");
+    admin.check("SET tidemark.direct_connection = on", "!0A000; idle");
+    assert!(connect_as(&cluster, "A", "desk").query(NAME).replies().ends_with("25P01; gone"));
+}
+
+#[test]
+fn only_a_pipeline_that_jdbc_may_have_cut_is_refused() {
+    let (cluster, mut other) = start();
+    let mut jdbc = Wire::log_in(&cluster.dsn("A"), &[("DateStyle", "ISO")]).0;
+    let send = |wire: &mut Wire, id: &str, count: usize| {
+        wire.name(id);
+        (1..count).for_each(|_| _ = wire.statement("UPDATE stock SET free = free + 1 WHERE id = 1", &[]));
+        wire.message(b'S', &[]).replies()
+    };
+    assert!(send(&mut jdbc, "a", 255).ends_with("!25P01; idle"));
+    assert_eq!(jdbc.value(FREE), "10");
+    assert!(send(&mut jdbc, "a", 254).ends_with("UPDATE 1; idle"));
+    assert!(send(&mut other, "b", 255).ends_with("UPDATE 1; idle"));
+    assert_eq!(jdbc.value(FREE), (10 + 253 + 254).to_string());
 }
 
 #[test]

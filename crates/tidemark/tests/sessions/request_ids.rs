@@ -8,7 +8,7 @@ const NAME: &str = "SET tidemark.request_id = 'r'";
 fn other_statements_or_parameters_under_a_used_id_are_refused() {
     let (_cluster, mut wire, _) = start();
     let mut take = |id| {
-        wire.check(NAME, "SET; idle");
+        wire.name("r");
         let sql = "UPDATE stock SET free = free - 1 WHERE owner = 'A' AND id = $1 RETURNING free";
         wire.statement(sql, &[id]).message(b'S', &[]).replies()
     };
@@ -127,10 +127,9 @@ fn an_id_covers_the_settings_and_rollbacks_that_decide_what_is_written() {
 #[test]
 fn a_repeat_need_not_have_the_position_or_the_scope_of_the_first() {
     let (_cluster, mut wire, mut other) = start();
-    for name in ["scope", "direct_connection", "max_lag", "after", "at", "known_dump_edition"] {
+    for name in ["scope", "max_lag", "after", "at", "known_dump_edition"] {
         let value = match name {
             "scope" => "own".into(),
-            "direct_connection" => "off".into(),
             "after" | "at" => wire.value(&format!("{TAKE}; {POSITION}")),
             _ => "0".into(),
         };
@@ -148,10 +147,10 @@ fn a_drivers_look_up_of_a_type_has_no_part_in_an_id() {
     let (_cluster, mut wire, _) = start();
     let look_up = "SELECT oid FROM pg_catalog.pg_type WHERE typname = 'jsonb'";
     for _ in 0..2 {
-        wire.check(NAME, "SET; idle");
-        wire.statement(look_up, &[]).check_sync("parsed; bound; [3802]; SELECT 1; idle");
-        wire.value(look_up);
-        wire.check(TAKE, "UPDATE 1; idle");
+        wire.name("r");
+        wire.statement(look_up, &[]).message(b'H', &[]);
+        assert_eq!(wire.replies_until(b"CE"), "parsed; bound; [3802]; SELECT 1");
+        assert!(wire.query(&format!("{look_up}; {TAKE}")).replies().ends_with("UPDATE 1; idle"));
     }
     wire.check("SET tidemark.request_id = 'block'; BEGIN", "SET; BEGIN; open");
     wire.statement(look_up, &[]).check_sync("parsed; bound; [3802]; SELECT 1; open");
@@ -163,7 +162,7 @@ fn a_drivers_look_up_of_a_type_has_no_part_in_an_id() {
 #[test]
 fn an_id_goes_with_a_query_that_fails_early_and_outlasts_a_rollback_to_a_savepoint() {
     let (_cluster, mut wire, _) = start();
-    wire.check(NAME, "SET; idle");
+    wire.name("r");
     wire.statement("DELETE FROM stock WHERE id = $1", &["x"]).check_sync("parsed; !22P02; idle");
     assert_eq!(wire.value("SHOW tidemark.request_id"), "");
     assert_eq!(wire.value(&format!("BEGIN; SAVEPOINT s; {NAME}; ROLLBACK TO s; SHOW tidemark.request_id")), "r");
@@ -172,20 +171,13 @@ fn an_id_goes_with_a_query_that_fails_early_and_outlasts_a_rollback_to_a_savepoi
 #[test]
 fn a_driver_that_prepares_a_statement_again_sends_it_under_the_same_id() {
     let (_cluster, mut wire, mut other) = start();
-    let take = format!("{TAKE} RETURNING *");
+    let take = format!("{TAKE} RETURNING *, tidemark.request_id('r')");
     wire.parse("s", &take).check_sync("parsed; idle");
     other.check("ALTER TABLE stock ADD note text", "ALTER TABLE; idle");
-    let mut rerun = |id: &str, next: &str| {
-        wire.check(&format!("SET tidemark.request_id = '{id}'"), "SET; idle");
-        wire.bind("", "s", &[], false).execute("", 0).check_sync("!0A000; idle");
-        assert_eq!(wire.error[&'R'], "RevalidateCachedQuery");
-        wire.statement(next, &[]).message(b'S', &[]).replies()
-    };
-    assert!(rerun("r", &take).contains("[A,1,9,NULL]"));
-    assert_eq!(other.value(&format!("{NAME}; {take}")), "A,1,9,NULL");
-    // Another statement does not inherit the id.
-    assert!(rerun("s", FREE).contains("[9]"));
-    assert_eq!(other.value(&format!("SET tidemark.request_id = 's'; {take}")), "A,1,8,NULL");
+    wire.bind("", "s", &[], false).execute("", 0).check_sync("!0A000; idle");
+    assert_eq!(wire.error[&'R'], "RevalidateCachedQuery");
+    assert!(wire.statement(&take, &[]).message(b'S', &[]).replies().contains("[A,1,9,NULL,r]"));
+    assert_eq!(other.value(&take), "A,1,9,NULL,r");
 }
 
 #[test]
@@ -203,9 +195,9 @@ fn a_repeated_read_has_its_first_lag_and_warning() {
 
 #[test]
 fn a_local_id_names_a_query_or_is_refused() {
-    let (_cluster, mut wire, _) = start();
+    let (_cluster, mut wire, mut other) = start();
     let local = "SELECT set_config('tidemark.request_id', 'r', true)";
-    assert!(wire.query(local).replies().ends_with("!25P01; idle"));
+    assert!(other.query(local).replies().ends_with("25P01; gone"));
     for _ in 0..2 {
         assert!(wire.query(&format!("{local}; {TAKE}")).replies().ends_with("UPDATE 1; idle"));
     }
@@ -248,7 +240,7 @@ fn a_repeat_does_not_commit_by_going_on_from_a_savepoint() {
 #[test]
 fn an_id_goes_with_a_copy_that_its_client_gives_up() {
     let (_cluster, mut wire, _) = start();
-    wire.check(NAME, "SET; idle");
+    wire.name("r");
     wire.check("COPY stock FROM STDIN", "copy in");
     assert_eq!(wire.message(b'f', &[b"no file\0"]).replies(), "!57014; idle");
     assert_eq!(wire.value("SHOW tidemark.request_id"), "");
@@ -265,7 +257,7 @@ fn a_repeat_is_recognised_after_a_migration() {
     ];
     for (number, change) in changes.into_iter().enumerate() {
         let send = |wire: &mut Wire, columns: &str, code: &str| {
-            wire.check(&format!("SET tidemark.request_id = '{number}'"), "SET; idle");
+            wire.name(&number.to_string());
             let insert = format!("INSERT INTO t{number} ({columns}) VALUES ($1, $2) RETURNING id");
             wire.statement(&insert, &["1", code]).message(b'S', &[]).replies()
         };
@@ -287,7 +279,7 @@ fn the_same_bytes_under_another_declared_type_are_another_request() {
     wire.check("CREATE TABLE codes (code text, note text)", "CREATE TABLE; idle");
     let (int4, text) = (23_u32, 25);
     for (oid, end) in [(int4, "INSERT 0 1; idle"), (int4, "INSERT 0 1; idle"), (text, "!55T06; idle")] {
-        wire.check(NAME, "SET; idle");
+        wire.name("r");
         wire.message(b'P', &[b"\0INSERT INTO codes VALUES ($1, $2)\0\0\x01", &oid.to_be_bytes()]);
         wire.bind("", "", &["007", "open"], false).execute("", 0).check_sync(&format!("parsed; bound; {end}"));
     }
@@ -299,7 +291,7 @@ fn a_pipeline_is_repeated_although_a_later_statement_of_it_no_longer_compiles() 
     let (_cluster, mut wire, _) = start();
     wire.check("CREATE TABLE log (n int)", "CREATE TABLE; idle");
     let send = |wire: &mut Wire, id: &str, value: &str| {
-        wire.check(&format!("SET tidemark.request_id = '{id}'"), "SET; idle");
+        wire.name(id);
         let insert = "INSERT INTO log (n) VALUES ($1) RETURNING n";
         wire.statement(TAKE, &[]).statement(insert, &[value]).message(b'S', &[]).replies()
     };
@@ -309,20 +301,6 @@ fn a_pipeline_is_repeated_although_a_later_statement_of_it_no_longer_compiles() 
     assert!(send(&mut wire, "r", "2").ends_with("!55T06; idle"));
     assert!(send(&mut wire, "unused", "1").ends_with("!42703; idle"));
     assert_eq!(wire.value(FREE), "9");
-}
-
-#[test]
-fn a_pools_test_of_the_connection_leaves_the_id_for_the_write() {
-    let (_cluster, mut wire, _) = start();
-    for ping in ["SELECT 1", "select 'x';", "/* ping */ SELECT 1 AS ok"] {
-        wire.check(NAME, "SET; idle");
-        wire.value(ping);
-        assert!(wire.statement(ping, &[]).message(b'S', &[]).replies().ends_with("SELECT 1; idle"), "{ping}");
-        wire.check(TAKE, "UPDATE 1; idle");
-        assert_eq!(wire.value(FREE), "9", "{ping}");
-    }
-    // One that comes with the SET is the client's own.
-    wire.check(&format!("{NAME}; SELECT 1"), "SET; !55T06; idle");
 }
 
 #[test]

@@ -106,6 +106,13 @@ impl Wire {
         self.parse("", sql).bind("", "", values, false).execute("", 0)
     }
 
+    /// Gives the transaction of the next messages an id, in the same pipeline.
+    pub fn name(&mut self, request_id: &str) -> &mut Self {
+        self.statement(&format!("SET tidemark.request_id = '{request_id}'"), &[]).message(b'H', &[]);
+        assert_eq!(self.replies_until(b"CE"), "parsed; bound; SET");
+        self
+    }
+
     /// Queues a message. All that are queued leave together.
     pub fn message(&mut self, tag: u8, parts: &[&[u8]]) -> &mut Self {
         let body = parts.concat();

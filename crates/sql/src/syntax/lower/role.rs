@@ -61,6 +61,7 @@ pub fn limit(role: &str, set: Command) -> Checked<Option<RoleStatement>> {
         Some(name) if let Some(setting) = inherited(name) => {
             Attribute::Setting(setting.name, value.as_deref().map(setting.parse).transpose()?)
         }
+        Some(crate::setting::DIRECT_CONNECTION) => Attribute::Setting(crate::setting::DIRECT_CONNECTION, None),
         Some(_) => return Ok(None),
     };
     Ok(Some(RoleStatement::Alter { name: role.to_owned(), attributes: vec![attribute] }))
