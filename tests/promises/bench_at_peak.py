@@ -45,12 +45,14 @@ def patiently(site, text, node=None, limit=120):
 
 
 def feed(table, site, columns):
+    cursor = 0
     for after in itertools.count(0, 20000):
-        rows = patiently(site, f"SELECT seq, position, {columns} FROM tidemark.changes('{table}', '{site}', {after}, 20000)")
+        rows = patiently(site, f"SELECT seq, cursor, position, {columns} FROM tidemark.changes('{table}', '{site}', '{cursor}', 20000)")
         wrong.extend([f"P29: the feed of {table} at {site} has a gap"] * ([int(row[0]) for row in rows] != list(range(after + 1, after + 1 + len(rows)))))
-        yield from (row[1:] for row in rows)
+        yield from (row[2:] for row in rows)
         if len(rows) < 20000:
             return
+        cursor = rows[-1][1]
 
 
 def witness(site):

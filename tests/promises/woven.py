@@ -8,7 +8,7 @@ At the end old requests are repeated, and the last backup is restored. The recor
 """
 import argparse, bisect, collections, contextlib, itertools, json, random, shutil, subprocess, threading, time
 from random import choice, randrange
-from common import cluster, not_staged, tidemark, verdict
+from common import cluster, not_staged, place, tidemark, verdict
 from ledger import endpoints, fault, strike, wait_for_voters
 from pq import Connection, Error
 
@@ -100,7 +100,7 @@ def text_of(kind, t, o, k, x):
         "sum": f"SELECT count(*), coalesce(sum(v), 0) FROM {t} {where}",
         "by_n": f"SELECT count(*), coalesce(sum(v), 0) FROM {t} {where} AND n = {k % 4}",
         "free": f"SELECT count(*) FROM {t} {where} AND k = {k} AND n > 0",
-        "feed": f"SELECT seq, position, op, key->>'k', new_row->>'v' FROM tidemark.changes('{t}', '{o}', {x}, 1500)",
+        "feed": f"SELECT seq, position, op, key->>'k', new_row->>'v' FROM tidemark.changes('{t}', '{o}', {place(t, o, x) if kind == 'feed' else 0}, 1500)",
     }[kind]
 
 

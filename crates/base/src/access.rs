@@ -221,10 +221,10 @@ pub trait Access: ClusterView {
         false
     }
 
-    /// Whether no node can have shown a place that is beyond what the run sees of `fragment`'s feed: the change with this `number`,
-    /// or with none, a place under a later schema. The run may have to wait for that, but keeps its position.
-    fn is_beyond_feed(&mut self, _fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
-        Ok(number.is_none())
+    /// Whether no node can have shown a place in `fragment`'s feed under a later schema than the run sees. The run may have to wait
+    /// for that, but keeps its position.
+    fn is_beyond_feed(&mut self, _fragment: Fragment) -> Result<bool, Stop> {
+        Ok(true)
     }
 
     /// Accounts for computation; a unit is about 100 ns. Work that cannot be interrupted must be paid for before it is

@@ -344,8 +344,8 @@ impl Access for Guard<'_> {
         self.inner.has_reached(position)
     }
 
-    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
-        in_storage(|| self.inner.is_beyond_feed(fragment, number))
+    fn is_beyond_feed(&mut self, fragment: Fragment) -> Result<bool, Stop> {
+        in_storage(|| self.inner.is_beyond_feed(fragment))
     }
 
     fn spill(&self) -> Option<Box<dyn Spill>> {

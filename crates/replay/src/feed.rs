@@ -57,11 +57,11 @@ pub fn collect(cluster: &Cluster, position: &Position) -> Result<Feeds> {
 fn read(cluster: &Cluster, node: &Node, table: &str, owner: &str, position: &Position) -> Result<Option<Vec<Change>>> {
     let (mut connection, began) = (cluster.connect(node, User::Administrator, RECOVERY_TIME_MAX)?, Instant::now());
     connection.rows(&format!("SET tidemark.after = '{position}'"))?;
-    let mut feed: Vec<Change> = Vec::new();
+    let (mut feed, mut cursor) = (Vec::<Change>::new(), "0".to_owned());
     loop {
         let before = feed.len();
-        let changes = format!("tidemark.changes('{table}', '{owner}', {before}, {PAGE_ROWS})");
-        let response = connection.query(&format!("SELECT seq, position, op, key, new_row FROM {changes}"))?;
+        let changes = format!("tidemark.changes('{table}', '{owner}', '{cursor}', {PAGE_ROWS})");
+        let response = connection.query(&format!("SELECT seq, position, op, key, new_row, cursor FROM {changes}"))?;
         match response.error {
             Some(error) if error.code == "55T04" => return Ok(None),
             Some(error) if began.elapsed() > RECOVERY_TIME_MAX => bail!("{}: {}", error.code, error.message),
@@ -73,7 +73,8 @@ fn read(cluster: &Cluster, node: &Node, table: &str, owner: &str, position: &Pos
         }
         for reply in response.replies {
             let Reply::Row(row) = reply else { continue };
-            let [Some(seq), Some(position), Some(op), Some(key), new_row] = &row[..] else { bail!("it gave {row:?}") };
+            let [Some(seq), Some(position), Some(op), Some(key), new_row, Some(next)] = &row[..] else { bail!("it gave {row:?}") };
+            cursor.clone_from(next);
             ensure!(*seq == (feed.len() + 1).to_string(), "change {seq} follows change {}", feed.len());
             ensure!(feed.last().is_none_or(|last| last.position <= *position), "change {seq} is out of order");
             let (key, new_row) = (key.parse()?, new_row.as_deref().unwrap_or("null").parse()?);

@@ -22,7 +22,7 @@ pub struct FeedCursor {
     pub history: History,
     /// Of the last change that its holder has.
     pub seq: u64,
-    /// Of that change too, or the least position at a feed's start. It shows a fork that no catalog knows of, as when every
+    /// Of that change too, or the least position where what is kept starts. It shows a fork that no catalog knows of, as when every
     /// data folder is put back from a copy.
     pub position: Position,
 }

@@ -3,7 +3,7 @@
 Class: wrong
 Promise: P30, "never a silent gap".
 Cause: a number does not say when or where it was given, so the same call is right for one consumer and wrong for another.
-Right outcome: each call gets an error, or the consumer ends with the table's rows.
+Right outcome: each call gets 22023, or the consumer ends with the table's rows.
 """
 
 from defaults import attempt, cluster, connect, sql, verdict
@@ -14,7 +14,7 @@ TABLE = "CREATE TABLE {} (port text, id integer, PRIMARY KEY (port, id))"
 def drifts(connection, table):
     """For a consumer that has the row with id 1, from change 1."""
     changes = attempt(connection, f"SELECT new_row FROM tidemark.changes('{table}', 'A', 1, 100)")
-    if changes == "55T04":
+    if changes == "22023":
         return False
     return [({"port": "A", "id": 1},), *changes] != sql(connection, f"SELECT row_to_json(t) FROM {table} t ORDER BY id")
 
@@ -23,7 +23,6 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
     a = connect(sites["A"])
     sql(a, TABLE.format("altered"))
     sql(a, "INSERT INTO altered VALUES ('A', 1)")
-    assert not drifts(a, "altered")
     sql(a, "ALTER TABLE altered ADD fee integer DEFAULT 25")
     # This one's consumer has its row from an earlier cluster.
     sql(a, TABLE.format("refilled"))

@@ -1,4 +1,4 @@
-"""A consumer that goes by `seq` misses changes in silence after the cluster was filled anew, or its folders were put back from a copy.
+"""A consumer misses changes in silence after the cluster was filled anew, or its folders were put back from a copy.
 
 Class: wrong
 Promise: P30, "never a silent gap". docs/change-feed.md excuses it: "A `seq` cannot be refused where the cluster has no record of the other history".
@@ -20,13 +20,13 @@ def insert(site, low, high):
     return patiently(site, f"INSERT INTO t SELECT 'A', n FROM generate_series({low}, {high}) n")
 
 
-def poll(site, seq):
-    return patiently(site, f"SET tidemark.max_lag = 0; SELECT (key->>'id')::integer FROM tidemark.changes('t', 'A', {seq}, 100)")
+def poll(site, cursor):
+    return patiently(site, f"SET tidemark.max_lag = 0; SELECT (key->>'id')::integer FROM tidemark.changes('t', 'A', '{cursor}', 100)")
 
 
 def missed(site):
     """Of ten new rows, by a consumer that has got to change 10."""
-    answers = [poll(site, 10), insert(site, 101, 110) and poll(site, 10)]
+    answers = [poll(site, cursor), insert(site, 101, 110) and poll(site, cursor)]
     return 0 if any(isinstance(it, str) for it in answers) else 10 - len(answers[1])
 
 
@@ -34,6 +34,7 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
     patiently(sites["A"], TABLE), insert(sites["A"], 1, 5)
     must(folder, "down"), shutil.copytree(folder, f"{folder}.copy")
     insert(site := up(folder)["A"], 6, 10)
+    [(cursor,)] = patiently(site, "SELECT tidemark.feed_cursor('t', 'A')")
     if missed(site):
         not_staged("changes were missed after a plain restart")
     must(folder, "down"), shutil.rmtree(folder), os.rename(f"{folder}.copy", folder)

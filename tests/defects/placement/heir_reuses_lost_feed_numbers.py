@@ -16,7 +16,7 @@ def insert(connection, first, last):
 
 
 def follow(connection, table, after):
-    return attempt(connection, f"SELECT seq, (key->>'k')::int FROM tidemark.changes('{table}', 'C', {after}, 100)")
+    return attempt(connection, f"SELECT seq, (key->>'k')::int, cursor FROM tidemark.changes('{table}', 'C', '{after}', 100)")
 
 
 with cluster(TOML, "--memory", "128") as (folder, sites):
@@ -36,7 +36,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         insert(c, 4, 6)
     except psycopg2.Error:
         not_staged("C could not write while it was cut off")
-    last = {table: follow(c, table, 0)[-1][0] for table in KEPT}
+    last = {table: follow(c, table, 0)[-1][2] for table in KEPT}
     tidemark(folder, "fault", "kill", "C").check_returncode()
     if tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode:
         failed("C was not retired")
@@ -44,8 +44,8 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     wrong, new = [], list(range(101, 109))
     for table, kept in KEPT.items():
         rest, whole = follow(b, table, last[table]), follow(b, table, 0)
-        if rest != "55T04" and [k for _, k in rest][-len(new):] != new:
+        if rest != "55T04" and [k for _, k, _ in rest][-len(new):] != new:
             wrong.append(f"{table} after {last[table]}: {rest}")
-        if whole == "55T04" or [k for _, k in whole] != kept + new or follow(b, table, whole[0][0]) != whole[1:]:
+        if whole == "55T04" or [k for _, k, _ in whole] != kept + new or follow(b, table, whole[0][2]) != whole[1:]:
             wrong.append(f"{table} from its start: {whole}")
     verdict(wrong, f"the heir wrote 101 to 108; wrong: {wrong}")

@@ -11,7 +11,7 @@ TOML += '[copies.t]\n[settings]\norder = ["A", "B", "C"]\nlate_tables = ["t"]\nl
 
 
 def follow(connection, after):
-    return attempt(connection, f"SELECT seq, (key->>'k')::int FROM tidemark.changes('t', 'G', {after}, 100)")
+    return attempt(connection, f"SELECT seq, (key->>'k')::int FROM tidemark.changes('t', 'G', '{after}', 100)")
 
 
 def update(connection, k):
@@ -43,11 +43,12 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     tidemark(folder, "fault", "partition", "--one-way", "C", "rest").check_returncode()
     update(b, 2)
     wait_for(c, [(1, 1), (2, 2), (3, 1), (4, 2)])
+    [(third,)] = sql(c, "SELECT max(cursor) FROM tidemark.changes('t', 'G', 0, 3)")
     tidemark(folder, "fault", "kill", "C").check_returncode()
     if tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode:
         failed("C was not retired")
     kept = follow(b, 0)
     if sql(b, "SELECT v FROM t WHERE o = 'G' AND k = 1") != [(0,)]:
         not_staged("C's change was not lost")
-    rest = follow(b, 3)
+    rest = follow(b, third)
     verdict(rest != "55T04", f"the survivors' feed is {kept}, and after C's number 3 it gives {rest}")

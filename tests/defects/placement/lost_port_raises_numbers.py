@@ -15,9 +15,10 @@ with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[standby]\nB = "A"
     patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY, free integer)", 60)
     patiently(sites["B"], WRITE, 60)
     patiently(sites["A"], "SET tidemark.max_lag = 0; SELECT * FROM slots WHERE port = 'B'", 60)
+    [(cursor,)] = patiently(sites["A"], "SET tidemark.max_lag = 0; SELECT tidemark.feed_cursor('slots', 'B')", 60)
     fault(folder, "kill", "B"), take_over(folder, "B", "A")
     version = patiently(sites["A"], "UPDATE slots SET free = 3 WHERE port = 'B' RETURNING _version", 60)
     if not isinstance(version, list) or len(version) != 1:
         failed(f"the heir's write has got {version}")
-    numbers = patiently(sites["A"], "SET tidemark.max_lag = 0; SELECT seq FROM tidemark.changes('slots', 'B', 1, 10)", 60)
+    numbers = patiently(sites["A"], f"SET tidemark.max_lag = 0; SELECT seq FROM tidemark.changes('slots', 'B', '{cursor}', 10)", 60)
     verdict([version, numbers] != [[(2,)]] * 2, f"the second change has version {version}, and the feed after 1 gives {numbers}")

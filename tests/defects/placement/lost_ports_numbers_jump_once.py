@@ -21,6 +21,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         if time.monotonic() > deadline:
             not_staged("the row did not reach the copy")
         time.sleep(0.1)
+    [(cursor,)] = sql(heir, "SELECT tidemark.feed_cursor('slots', 'B')")
     tidemark(folder, "fault", "kill", "B").check_returncode()
     if tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept").returncode:
         failed("B was not retired")
@@ -30,7 +31,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         ("UPDATE slots SET free = 0 WHERE port = 'B' AND id = 1 AND _version = 1", 0),
         ("UPDATE slots SET free = 3 WHERE port = 'B'", 1),
         (ROW, [(1, 3, JUMP + 2)]),
-        ("SELECT seq FROM tidemark.changes('slots', 'B', 1, 10)", "55T04"),
+        (f"SELECT seq FROM tidemark.changes('slots', 'B', '{cursor}', 10)", "55T04"),
         ("UPDATE slots SET free = 0 WHERE port = 'B' AND id = 1 AND _version = 2", 0),
         (f"UPDATE slots SET free = 2 WHERE port = 'B' AND id = 1 AND _version = {JUMP + 2}", 1),
         (ROW, [(1, 2, JUMP + 3)]),

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _takeover import patiently
+from common import place
 from defaults import attempt, cluster, connect, not_staged, verdict
 
 NEXT = "SELECT op, key->>'id', new_row->>'name' FROM tidemark.changes('{}', 'A', {}, 1)"
@@ -17,7 +18,7 @@ NEXT = "SELECT op, key->>'id', new_row->>'name' FROM tidemark.changes('{}', 'A',
 
 def updates(table):
     """Those that are shown after some `seq`."""
-    shown = [attempt(session, NEXT.format(table, seq)) for seq in range(count)]
+    shown = [attempt(session, NEXT.format(table, place(table, "A", seq))) for seq in range(count)]
     return [it[0][1:] for it in shown if isinstance(it, list) and it and it[0][0] == "update"]
 
 

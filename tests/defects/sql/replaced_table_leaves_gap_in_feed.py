@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""When another table takes a table's name, a consumer of the change feed that goes on from its last `seq` on a new connection misses changes, and gets no error.
+"""When another table takes a table's name, a consumer of the change feed that goes on from its last change on a new connection misses changes, and gets no error.
 
 Correct: the consumer's replica equals the table, or it gets 55T04 (P30). A new consumer still counts 1, 2, 3 from 0 (P29).
 The script crashes if docs/sql.md's way to notice it, by the table's OID, does not work.
@@ -26,7 +26,7 @@ def run(text):
 def follow(table, last):
     """The table's OID, and the numbers and ids of its changes."""
     rows = run(f"""SELECT t.oid, c.seq, c.key FROM (SELECT to_regclass('{table}')::oid AS oid) t
-                   LEFT JOIN tidemark.changes('{table}', 'A', {last}, 100) c ON true ORDER BY c.seq""")
+                   LEFT JOIN tidemark.changes('{table}', 'A', '{last}', 100) c ON true ORDER BY c.seq""")
     return (None, rows) if rows == "55T04" else (rows[0][0], [(seq, key["id"]) for _, seq, key in rows if seq])
 
 
@@ -37,11 +37,12 @@ with cluster("[sites]\nA = 1\n", "--memory", "256") as (folder, sites):
         table = f"{schema}.t"
         run(f"CREATE SCHEMA {schema}; " + FILL.format(table, 1, 10))
         oid, seen = follow(table, 0)
-        assert follow(table, 10) == (oid, [])
+        [(cursor,)] = run(f"SELECT tidemark.feed_cursor('{table}', 'A')")
+        assert follow(table, cursor) == (oid, [])
         run(replacement)
         a = connect(sites["A"])
         sql(a, "SET statement_timeout = '120s'; SET tidemark.max_lag = 0")
-        new_oid, more = follow(table, 10)
+        new_oid, more = follow(table, cursor)
         assert new_oid != oid
         if [seq for seq, _ in follow(table, 0)[1]] != list(range(1, 16)):
             wrong.append(f"{schema}: a new consumer does not count from 1")

@@ -322,8 +322,8 @@ impl Access for Run<'_> {
         position <= self.at
     }
 
-    fn is_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
-        self.look_beyond_feed(fragment, number)
+    fn is_beyond_feed(&mut self, fragment: Fragment) -> Result<bool, Stop> {
+        self.look_beyond_feed(fragment)
     }
 
     fn spill(&self) -> Option<Box<dyn Spill>> {

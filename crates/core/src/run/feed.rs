@@ -45,31 +45,27 @@ impl Run<'_> {
     }
 
     /// Goes by a second run at the newest position, so that neither this one's age nor the other copies that it reads matter.
-    pub(super) fn look_beyond_feed(&mut self, fragment: Fragment, number: Option<u64>) -> Result<bool, Stop> {
-        let Some(asked_at) = self.asked_at else {
-            let is_only_author = self.rows.placement.authors(fragment.owner) == [self.view.site()];
-            return Ok(number.is_none() || self.discipline != Discipline::Snapshot && is_only_author);
-        };
+    pub(super) fn look_beyond_feed(&mut self, fragment: Fragment) -> Result<bool, Stop> {
+        let Some(asked_at) = self.asked_at else { return Ok(true) };
         let (view, changes) = (self.view, &self.frontier.changes);
         let mut newest = Run::on_snapshot(view, self.now, view.position(), self.workload, self.budget);
-        let end = loop {
+        loop {
             let before = newest.at;
             match newest.find_last_change(fragment) {
                 Err(Stop::Incomplete) if Position::MIN < newest.at && newest.at < before => {}
-                Err(Stop::Incomplete) => break None,
-                end => break end?,
+                Ok(_) | Err(Stop::Incomplete) => break,
+                Err(stop) => return Err(stop),
             }
-        };
-        let has_number = number.zip(end).is_some_and(|(number, (last, _))| number <= last);
-        if has_number || newest.at > self.at && changes.in_force_at(newest.at) != changes.in_force_at(self.at) {
+        }
+        if newest.at > self.at && changes.in_force_at(newest.at) != changes.in_force_at(self.at) {
             return Ok(false);
         }
         let newest_shown = Position::end_of(view.time.at(asked_at) + TIME_SLACK);
         if newest.at >= newest_shown && !changes.lacks(newest_shown) {
             return Ok(true);
         }
-        // A cursor is judged again once the node has caught up. A number would then be taken for a true one.
-        if number.is_none() && view.has_stalled(self.now, newest.at) {
+        // A cursor is judged again once the node has caught up.
+        if view.has_stalled(self.now, newest.at) {
             return Ok(false);
         }
         let time = view.time.at(self.now);

@@ -27,11 +27,14 @@ END $$ LANGUAGE plpgsql;
 CREATE SCHEMA tidemark;
 CREATE TABLE tidemark.feed (table_name text, owner text, seq bigint, position text, op text, new_row jsonb,
     PRIMARY KEY (table_name, owner, seq));
-CREATE FUNCTION tidemark.changes(text, text, bigint, bigint)
+-- A cursor is a history of 16 characters, a seq in hexadecimal and a position, with colons between.
+CREATE FUNCTION tidemark.feed_cursor(text, text) RETURNS text AS $$ SELECT repeat('0', 16) || ':' $$ LANGUAGE sql;
+CREATE FUNCTION tidemark.changes(text, text, text, bigint)
 RETURNS TABLE (seq bigint, "position" text, op text, new_row jsonb) AS $$
     SELECT * FROM (
         SELECT seq, position, op, new_row FROM tidemark.feed
-        WHERE table_name = $1 AND owner = $2 AND seq > $3 AND seq <= $3 + $4 ORDER BY seq
+        WHERE table_name = $1 AND owner = $2 AND seq > ('x' || substr($3, 18, 16))::bit(64)::bigint
+            AND seq <= ('x' || substr($3, 18, 16))::bit(64)::bigint + $4 ORDER BY seq
     ) AS page
     WHERE position <= current_setting('replay.last_write')
 $$ LANGUAGE sql;

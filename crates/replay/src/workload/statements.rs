@@ -405,11 +405,12 @@ fn feed(dice: &mut Dice) -> Option<Statement> {
     let owner = dice.readable(table);
     let name = format!("feed of {table} {owner}");
     let after = (dice.recall(&name) - dice.between(0, 3)).max(0);
+    // Changes of the schema keep ending cursors. So it makes one for that place in the present history, which PostgreSQL can read too.
+    let after = format!("{after:016x}:0000000000000000-0000-00000000");
+    let feed = "tidemark.changes($1, $2, left(tidemark.feed_cursor($1, $2), 17) || $3, $4)";
     let (text, rows_max) = match dice.chance(0.5) {
-        true => {
-            ("SELECT position, op, new_row->>'tx' AS tx, seq FROM tidemark.changes($1, $2, $3, $4) ORDER BY seq", 50)
-        }
-        false => ("SELECT count(*), max(position), max(seq) FROM tidemark.changes($1, $2, $3, $4)", 20_000),
+        true => (format!("SELECT position, op, new_row->>'tx' AS tx, seq FROM {feed} ORDER BY seq"), 50),
+        false => (format!("SELECT count(*), max(position), max(seq) FROM {feed}"), 20_000),
     };
     let statement = Statement::new(Reads, text, [table.into(), owner.into(), after.into(), rows_max.into()]);
     // A holder that has been reseeded lacks the older changes.

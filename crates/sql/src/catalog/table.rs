@@ -93,7 +93,7 @@ pub struct Table {
     /// Feed cursors name it, so [`super::Catalog::end_feed_cursors`] changes it.
     #[n(33)]
     pub made_by: Option<u64>,
-    /// Whether a bare `seq` that comes with its name may be from another feed. See [`super::former_names`].
+    /// Whether a bare `seq` that comes with its name may be from another feed. Only release 9dc97aed takes one. See [`super::former_names`].
     #[cbor(n(34), default)]
     pub follows_other_feed: bool,
     /// Whether a restore has yet to bring back all of the backup that it is from. Until then nobody else writes it.

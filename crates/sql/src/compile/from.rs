@@ -98,7 +98,7 @@ impl Compiler<'_> {
             }
             tree::Source::Function { name, arguments, ordinality } => {
                 let arguments = self.exprs(self.passed(arguments))?;
-                // A consumer that goes by `seq` may rely on what `*` stands for.
+                // A stored query that reads from 0 may rely on what `*` stands for.
                 let unlisted = (is_ours(name, "changes") && !has_feed_cursor(&arguments)).then_some(CHANGES.len() - 1);
                 let (generator, arguments, mut columns) =
                     self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
@@ -335,7 +335,7 @@ fn view(name: &Name) -> Option<(Generator, &'static [(&'static str, Type)])> {
 fn has_feed_cursor(arguments: &[Typed]) -> bool {
     arguments.get(2).is_some_and(|after| match after.of {
         Type::Unknown => {
-            after.expr.as_constant().and_then(|it| it.as_str()).is_some_and(|it| it.trim().parse::<i64>().is_err())
+            after.expr.as_constant().and_then(|it| it.as_str()).is_none_or(|it| it.trim().parse::<i64>().is_err())
         }
         of => Cast::resolve(of, Type::Text, CastContext::Implicit).is_some(),
     })

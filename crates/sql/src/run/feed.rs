@@ -29,28 +29,31 @@ struct Feed {
     base: u64,
 }
 
-/// Where a consumer says that it is.
-#[derive(Clone, Copy)]
-enum Place {
-    Seq(u64),
-    Cursor(FeedCursor),
-}
-
-impl Place {
-    fn of(value: &Value) -> Checked<Self> {
-        match value.as_str() {
-            None => count(value).map(Self::Seq),
-            Some(text) if let Some(cursor) = FeedCursor::parse(text) => Ok(Self::Cursor(cursor)),
-            Some(text) if let Ok(seq) = text.parse() => count(&Value::Int(seq)).map(Self::Seq),
-            Some(_) => Err(SqlError::invalid_parameter("that is not a cursor of a change feed")
-                .with_hint("Give a cursor from tidemark.changes or tidemark.feed_cursor, or 0 for the start.")),
-        }
+/// Where a consumer says that it is. None is the feed's start, which belongs to every history.
+///
+/// Any other number is refused: it does not say which history it is from, nor whether the columns have changed since.
+fn place_of(after: &Value) -> Checked<Option<FeedCursor>> {
+    match after.as_str() {
+        None if after.as_int() == Some(0) => Ok(None),
+        Some("0") => Ok(None),
+        Some(text) if let Some(cursor) = FeedCursor::parse(text) => Ok(Some(cursor)),
+        _ => Err(SqlError::invalid_parameter("that is not a cursor of a change feed").with_hint(
+            "Give a cursor from tidemark.changes or tidemark.feed_cursor, or 0 for the start. A seq cannot show a gap.",
+        )),
     }
 }
 
 fn count(value: &Value) -> Checked<u64> {
     let count = value.as_int().and_then(|number| u64::try_from(number).ok());
-    count.ok_or_else(|| SqlError::invalid_parameter("after_seq and max_rows must not be negative"))
+    count.ok_or_else(|| SqlError::invalid_parameter("max_rows must not be negative"))
+}
+
+impl Feed {
+    /// For a consumer that would miss something up to `seq`. One that wants whatever is left can go on from the cursor in this.
+    fn gone(&self, seq: u64, what: &str) -> SqlError {
+        let rest = FeedCursor { history: self.history, seq, position: Position::MIN };
+        start_again(format!("{what}; what is left follows cursor {rest}"))
+    }
 }
 
 fn start_again(message: String) -> SqlError {
@@ -73,20 +76,20 @@ impl<'run> Machine<'run> {
         with_rows: bool,
         offer: Offer<'_, 'run>,
     ) -> Result {
-        let (place, mut left) = (Place::of(after)?, count(most)?);
+        let (place, mut left) = (place_of(after)?, count(most)?);
         let Some(feed) = self.feed(table, owner)? else {
             return match place {
-                Place::Seq(0) => Ok(()),
+                None => Ok(()),
                 _ => Err(start_again(no_such_owner(owner)).into()),
             };
         };
-        if let Place::Cursor(cursor) = place
+        if let Some(cursor) = place
             && !cursor.history.is_same(feed.history)
         {
             return self.check_may_be_later(cursor, &feed);
         }
         let (mut after, mut unproven) = self.resolve(place, &feed)?;
-        let gone = |through_seq: u64| start_again(format!("changes up to seq {through_seq} are no longer kept"));
+        let gone = |through_seq: u64| feed.gone(through_seq, &format!("changes up to seq {through_seq} are no longer kept"));
         while left > 0 {
             let stored_after = after.checked_sub(feed.base).ok_or_else(|| gone(feed.base))?;
             // The cursor's own change is read again, to see that it is the same one.
@@ -101,9 +104,6 @@ impl<'run> Machine<'run> {
             let mut changes = page.rows.iter();
             if expected.is_some() && changes.next().map(|change| change.position) != expected {
                 return Err(other_history(&feed).into());
-            }
-            if page.rows.is_empty() && matches!(place, Place::Seq(seq) if seq == after && seq > 0) {
-                self.check_not_past_end(after, &feed)?;
             }
             for change in changes {
                 (after, left) = (feed.base + change.seq, left - 1);
@@ -148,39 +148,23 @@ impl<'run> Machine<'run> {
     }
 
     /// The `seq` to go on from, and the position that its change has yet to be found at, if any.
-    fn resolve(&mut self, place: Place, feed: &Feed) -> Result<(u64, Option<Position>)> {
-        let FeedCursor { seq, position, .. } = match place {
-            // A consumer that has seen no change belongs to every history.
-            Place::Seq(0) => return Ok((feed.floor, None)),
-            Place::Seq(seq) if feed.table.takes_bare_seq() => return Ok((seq, None)),
-            Place::Seq(seq) => {
-                let message = format!("seq {seq} may be from another history of table {}", feed.table.name);
-                let detail = "Another table has had its name, or the cluster has been restored. So its feed takes only 0 or a cursor.";
-                return Err(start_again(message).with_detail(detail).into());
+    fn resolve(&mut self, place: Option<FeedCursor>, feed: &Feed) -> Result<(u64, Option<Position>)> {
+        let Some(FeedCursor { seq, position, .. }) = place else {
+            // Nothing says where such a key came into force, and an update from before that may have changed it.
+            if feed.table.later_key(|| self.access.format()).is_some() && feed.table.key_added_at.is_none() {
+                return Err(feed.gone(feed.base, "the feed may begin before the table had its primary key").into());
             }
-            Place::Cursor(cursor) => cursor,
+            return Ok((feed.floor, None));
         };
         let Some((count, last)) = self.access.last_change(feed.fragment)? else { return Ok((seq, None)) };
         // Past the feed's end, the cursor may be from a node that is further on. Then its position is later too.
         match seq.cmp(&(feed.base + count)) {
-            std::cmp::Ordering::Less => Ok((seq, Some(position))),
+            std::cmp::Ordering::Less => Ok((seq, Some(position).filter(|it| *it > Position::MIN))),
             std::cmp::Ordering::Greater if position > Position::MIN && self.access.has_reached(position) => {
                 Err(other_history(feed).into())
             }
             order if order == position.cmp(&last) || position == Position::MIN => Ok((seq, None)),
             _ => Err(other_history(feed).into()),
-        }
-    }
-
-    /// Such a `seq` is from a node that is further on, or from another history. Only catching up tells which.
-    fn check_not_past_end(&mut self, seq: u64, feed: &Feed) -> Result {
-        let (last, number) = (self.access.last_change(feed.fragment)?, seq - feed.base);
-        match last {
-            Some((count, _)) if count < number && self.access.is_beyond_feed(feed.fragment, Some(number))? => {
-                let error = start_again(format!("seq {seq} is not from this history of table {}", feed.table.name));
-                Err(error.with_detail(format!("The feed ends at {}.", feed.base + count)).into())
-            }
-            _ => Ok(()),
         }
     }
 
@@ -192,7 +176,7 @@ impl<'run> Machine<'run> {
             start if start == feed.history.start => cursor.seq >= feed.base + Lineage::VERSION_STEP,
             Some(start) => Catalog::new(self.access).is_before(start)?,
         };
-        match seems_later && !self.access.is_beyond_feed(feed.fragment, None)? {
+        match seems_later && !self.access.is_beyond_feed(feed.fragment)? {
             true => Ok(()),
             false => Err(other_history(feed).into()),
         }

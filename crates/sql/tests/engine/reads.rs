@@ -131,8 +131,12 @@ fn other_owners_rows_are_refused() {
 fn the_change_feed_is_paged_and_says_when_changes_are_gone() {
     let mut database = Database::new("CREATE TABLE t (port text, id int, PRIMARY KEY (port, id))");
     database.run("INSERT INTO t SELECT 'SGSIN', i FROM generate_series(1, 1200) i").unwrap();
-    assert_eq!(database.answer("SELECT count(*), max(seq) FROM tidemark.changes('t', 'SGSIN', 200, 900)"), "900,1100");
-    assert_eq!(database.answer("SELECT * FROM tidemark.changes('t', 'SGSIN', 199, 1)"), "55T04");
+    let gone = database.run("SELECT * FROM tidemark.changes('t', 'SGSIN', 0, 1)").unwrap_err().to_string();
+    let (said, cursor) = gone.rsplit_once(' ').unwrap();
+    assert!(said.contains("up to seq 200 are no longer kept"), "{gone}");
+    let rest = format!("SELECT count(*), max(seq) FROM tidemark.changes('t', 'SGSIN', '{cursor}', 900)");
+    assert_eq!(database.answer(&rest), "900,1100");
+    assert_eq!(database.answer(&rest.replace("00c8:", "00c7:")), "55T04");
 }
 
 fn condition() -> impl Strategy<Value = String> {

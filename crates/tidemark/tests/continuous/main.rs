@@ -110,7 +110,7 @@ fn a_mistaken_delete_is_undone_and_the_new_cluster_goes_on() {
     assert_eq!(ask(&new, "SELECT has_table_privilege('clerk', 'notes', 'SELECT')"), "t");
     assert!(number(&new, "SELECT nextval('tickets')") > ticket);
     assert!(number(&new, "SELECT _version FROM notes WHERE owner = 'A'") > version);
-    for after in [format!("'{cursor}'::text"), "0".into(), "1".into()] {
+    for after in [format!("'{cursor}'::text"), "0".into()] {
         let read = || new.try_sql("A", &format!("SELECT * FROM tidemark.changes('notes', 'A', {after}, 9)"));
         let answer = eventually(read, |it| it.as_ref().map_or_else(|error| error.starts_with("55T04"), |_| true));
         assert!(answer.is_err(), "{after}");

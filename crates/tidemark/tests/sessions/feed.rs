@@ -36,7 +36,7 @@ fn check_fails(wire: &mut Wire, sql: &str, code: &str) {
 }
 
 #[test]
-fn a_cursor_goes_on_as_a_seq_does_and_older_queries_mean_what_they_did() {
+fn a_consumer_goes_on_from_a_cursor_and_from_no_number_but_0() {
     let (cluster, mut wire, _) = start();
     run(&mut wire, &make("t"));
     let cursor = cursor_at(&mut wire, "t", 10);
@@ -44,18 +44,17 @@ fn a_cursor_goes_on_as_a_seq_does_and_older_queries_mean_what_they_did() {
     assert_eq!(wire.value(&next("away", &cursor)), "11 12 13");
     run(&mut wire, "ALTER TABLE away RENAME TO t");
     run(&mut wire, &format!("BEGIN; DROP TABLE t; {}; ROLLBACK", make("t")));
-    for after in [&cursor, "10"] {
-        assert_eq!(wire.value(&next("t", after)), "11 12 13");
-    }
+    assert_eq!(wire.value(&next("t", &cursor)), "11 12 13");
+    check_fails(&mut wire, "SELECT * FROM tidemark.changes('t', 'A', 10, 1)", "22023");
     let mut client = Client::connect(&cluster.dsn("A"), NoTls).unwrap();
-    let by_seq = client.query_one("SELECT * FROM tidemark.changes('t', 'A', $1, 1)", &[&10_i64]).unwrap();
-    assert_eq!((by_seq.len(), by_seq.get("seq")), (5, 11_i64));
-    let by_cursor = client.query_one("SELECT * FROM tidemark.changes('t', 'A', $1::text, 1)", &[&cursor]).unwrap();
+    let first = client.query_one("SELECT * FROM tidemark.changes('t', 'A', 0, 1)", &[]).unwrap();
+    assert_eq!((first.len(), first.get("seq")), (5, 1_i64));
+    let by_cursor = client.query_one("SELECT * FROM tidemark.changes('t', 'A', $1, 1)", &[&cursor]).unwrap();
     assert_eq!(by_cursor.get::<_, String>("cursor"), cursor_at(&mut wire, "t", 11));
-    let own_column = "SELECT seq - cursor FROM (SELECT 4 AS cursor) saved, tidemark.changes('t', 'A', cursor, 1)";
+    let own_column = "SELECT seq - cursor FROM (SELECT 0 AS cursor) saved, tidemark.changes('t', 'A', cursor, 1)";
     assert_eq!(wire.value(own_column), "1");
 
-    for bad in ["", "nonsense", "-1", &cursor[1..], &format!("{cursor}0")] {
+    for bad in ["", "nonsense", "10", "-1", &cursor[1..], &format!("{cursor}0")] {
         check_fails(&mut wire, &next("t", bad), "22023");
     }
     check_fails(&mut wire, &next("stock", &cursor), "55T04");
@@ -100,18 +99,18 @@ fn a_table_that_takes_a_name_refuses_the_places_of_the_one_before() {
         let table = &format!("{schema}.t");
         run(&mut wire, &format!("CREATE SCHEMA {schema}; {}", make(table)));
         let old = cursor_at(&mut wire, table, 10);
-        assert_eq!([&old, "10"].map(|after| follower.value(&next(table, after))), ["11 12 13"; 2]);
+        assert_eq!(follower.value(&next(table, &old)), "11 12 13");
         run(&mut wire, &replacement);
         let mut consumer = Wire::connect(&cluster.dsn("A"));
         let new = cursor_at(&mut consumer, table, 10);
-        for after in [&old, "10", "10"] {
+        for after in [&old, &old] {
             for asker in [&mut consumer, &mut follower] {
                 check_fails(asker, &next(table, after), "55T04");
                 check_fails(asker, &format!("{TAKE}; {}", next(table, after)), "55T04");
             }
         }
         run(&mut follower, "BEGIN; SAVEPOINT s");
-        check_fails(&mut follower, &next(table, "10"), "55T04");
+        check_fails(&mut follower, &next(table, &old), "55T04");
         assert_eq!(follower.value(&format!("ROLLBACK TO s; {}", next(table, "0"))), "1 2 3");
         run(&mut follower, "UPDATE stock SET free = free + 1 WHERE owner = 'A' AND id = 2");
         follower.check("COMMIT", "COMMIT; idle");
@@ -131,8 +130,7 @@ fn each_restore_of_a_backup_is_a_history_of_its_own() {
         let start = wire.value("SELECT * FROM tidemark.feed_cursor('empty', 'A')");
         [("t", cursor_at(wire, "t", 10)), ("later", cursor_at(wire, "later", 10)), ("empty", start)]
     };
-    let mut places = vec![("t", "10".to_owned()), ("later", "10".to_owned())];
-    places.extend(places_at(&mut wire));
+    let mut places = places_at(&mut wire).to_vec();
     for _ in 0..2 {
         let new = Cluster::start(ONE_SITE, "");
         new.run(&format!("restore {}", old.path("saved").display()));
@@ -160,14 +158,12 @@ fn a_cursor_notices_that_the_data_folder_was_put_back_from_a_copy() {
     run(&mut wire, "INSERT INTO t VALUES (16), (17)");
     let lost = wire.value(CURSOR);
     let mut wire = restart_after("rm -r data && mv copy data");
-    for after in [&lost, "17"] {
-        check_fails(&mut wire, &next("t", after), "55T04");
-        check_fails(&mut wire, &format!("{TAKE}; {}", next("t", after)), "55T04");
-        run(&mut wire, "BEGIN; SELECT * FROM t");
-        check_fails(&mut wire, &next("t", after), "55T04");
-        run(&mut wire, "ROLLBACK");
-    }
-    assert_eq!([&shared, "15"].map(|after| wire.value(&next("t", after))), ["-"; 2]);
+    check_fails(&mut wire, &next("t", &lost), "55T04");
+    check_fails(&mut wire, &format!("{TAKE}; {}", next("t", &lost)), "55T04");
+    run(&mut wire, "BEGIN; SELECT * FROM t");
+    check_fails(&mut wire, &next("t", &lost), "55T04");
+    run(&mut wire, "ROLLBACK");
+    assert_eq!(wire.value(&next("t", &shared)), "-");
     // The new feed ends before the cursor, then at it, and then after it.
     for id in 21..=23 {
         run(&mut wire, &format!("INSERT INTO t VALUES ({id})"));
@@ -192,7 +188,7 @@ fn a_cursor_holds_at_every_copy_until_its_port_is_lost() {
     cluster.run("fault kill A");
     cluster.run("retire A --heir B --lost --yes --accept");
     run(&mut heir, "INSERT INTO t VALUES ('A', 4), ('A', 5)");
-    for after in [&kept, &ahead, "3"] {
+    for after in [&kept, &ahead] {
         check_fails(&mut heir, &next("t", after), "55T04");
     }
     let afresh = heir.value(CURSOR);

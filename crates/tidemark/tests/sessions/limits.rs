@@ -108,7 +108,8 @@ fn the_feed_can_be_read_past_a_row_that_is_too_large_as_json() {
     wire.check("CREATE TABLE scans (id integer PRIMARY KEY, body text)", "CREATE TABLE; idle");
     wire.check("INSERT INTO scans VALUES (1, repeat(chr(1), 16000000))", "INSERT 0 1; idle");
     wire.check("INSERT INTO scans VALUES (2, repeat('x', 16000000))", "INSERT 0 1; idle");
-    let feed = |after| format!("tidemark.changes('scans', 'A', {after}, 10) c");
+    let first = wire.value("SELECT cursor FROM tidemark.changes('scans', 'A', 0, 1)");
+    let feed = |after: usize| format!("tidemark.changes('scans', 'A', '{}', 10) c", ["0", &first][after]);
     check_refused(&mut wire, &format!("SELECT new_row IS NULL FROM {}", feed(0)));
     assert_eq!(wire.value(&format!("SELECT max(seq) FROM {}", feed(0))), "2");
     for from in [feed(1), format!("generate_series(1, 1), {}", feed(1)), format!("(SELECT * FROM {}) s", feed(1))] {

@@ -41,16 +41,18 @@ fn a_reader_of_the_feed_is_told_of_new_storage() {
     let (_cluster, mut wire, _) = start();
     wire.check("CREATE TABLE t (id int PRIMARY KEY, n int)", "CREATE TABLE; idle");
     wire.check("INSERT INTO t SELECT generate_series(1, 10), 0", "INSERT 0 10; idle");
-    let last_after = |seq: u64| format!("SELECT max(seq) FROM tidemark.changes('t', 'A', {seq}, 1000)");
-    let mut last = wire.value(&last_after(0)).parse().unwrap();
+    let last_after = |cursor: &str| format!("SELECT max(seq) FROM tidemark.changes('t', 'A', '{cursor}', 1000)");
+    let mut last: u64 = wire.value(&last_after("0")).parse().unwrap();
     for change in CHANGES {
+        let before = wire.value("SELECT tidemark.feed_cursor('t', 'A')");
         let rows: u64 = wire.value(&format!("{change}; SELECT count(*) FROM t")).parse().unwrap();
-        for seq in [0, last] {
-            let replies = wire.query(&last_after(seq)).replies();
+        for cursor in [&before, "0"] {
+            let replies = wire.query(&last_after(cursor)).replies();
             assert!(replies.ends_with("!55T04; idle"), "{change}: {replies}");
         }
-        assert_eq!(wire.error[&'M'], format!("changes up to seq {} are no longer kept", last + 1));
-        assert_eq!(wire.value(&last_after(last + 1)), (last + 1 + rows).to_string());
+        let message = wire.error[&'M'].clone();
+        assert!(message.starts_with(&format!("changes up to seq {} are no longer kept", last + 1)), "{message}");
+        assert_eq!(wire.value(&last_after(message.rsplit(' ').next().unwrap())), (last + 1 + rows).to_string());
         last += 1 + rows;
     }
 }

@@ -36,14 +36,17 @@ fn a_stopped_cluster_opens_whole() {
 fn open_stopped(release: &str) {
     let stored = resume(&format!("{release}/stopped"), MINUTE);
     stored.check_answers(&EVERYTHING);
-    let feed = |owner: &str, after: i64| format!("FROM tidemark.changes('bookings', '{owner}', {after}, 1000)");
-    let ends = BOOKINGS
-        .map(|(owner, _, holder)| stored.number(holder, "auditor", &format!("SELECT max(seq) {}", feed(owner, 0))));
+    let feed = |owner: &str, after: &str| format!("FROM tidemark.changes('bookings', '{owner}', '{after}', 1000)");
+    let ends = BOOKINGS.map(|(owner, _, holder)| {
+        let end = stored.sql(holder, "auditor", &format!("SELECT max(seq), max(cursor) {}", feed(owner, "0")));
+        end[0].trim_matches(['[', ']']).to_owned()
+    });
     go_on_writing(&stored);
-    // A consumer goes on from its last number, with no gap.
+    // A consumer goes on from its last change, with no gap.
     for ((owner, _, holder), end) in BOOKINGS.into_iter().zip(ends) {
+        let (end, cursor) = end.split_once(',').unwrap();
         let next =
-            stored.sql(holder, "auditor", &format!("SELECT seq - {end}, op {} ORDER BY 1 LIMIT 2", feed(owner, end)));
+            stored.sql(holder, "auditor", &format!("SELECT seq - {end}, op {} ORDER BY 1 LIMIT 2", feed(owner, cursor)));
         assert_eq!(next, ["[1,update]", "[2,insert]"], "{owner} at {holder}");
     }
 }

@@ -265,20 +265,21 @@ async fn whole_feed(
     session: &mut Session,
     Fragment { table, owner, .. }: &Fragment,
 ) -> Result<Result<Vec<CounterChange>, Failed>> {
-    let mut changes = Vec::new();
+    let (mut changes, mut cursor) = (Vec::new(), "0".to_owned());
     loop {
         let after = changes.len();
         let statement = format!(
-            "SELECT seq, position, key ->> 'k', new_row FROM tidemark.changes('{table}', '{owner}', {after}, {FEED_PAGE})"
+            "SELECT seq, position, key ->> 'k', new_row, cursor FROM tidemark.changes('{table}', '{owner}', '{cursor}', {FEED_PAGE})"
         );
         let answer = match session.query(&statement).await {
             Ok(answer) => answer,
             Err(failed) => return Ok(Err(failed)),
         };
         for columns in answer.outcomes.iter().flat_map(|outcome| &outcome.rows) {
-            let [Some(seq), Some(position), Some(key), row] = &columns[..] else {
+            let [Some(seq), Some(position), Some(key), row, Some(next)] = &columns[..] else {
                 bail!("unexpected columns {columns:?}")
             };
+            cursor.clone_from(next);
             let row = row.as_deref().map(serde_json::from_str).transpose()?;
             changes.push(CounterChange { seq: seq.parse()?, position: position.clone(), key: key.parse()?, row });
         }

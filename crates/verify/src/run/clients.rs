@@ -37,7 +37,7 @@ pub struct Client {
     session: Session,
     requests: Requests,
     /// How far it has followed each feed.
-    cursors: BTreeMap<FragmentIndex, u64>,
+    cursors: BTreeMap<FragmentIndex, Place>,
     /// Tables that it has made and not yet tried to drop.
     tables: Vec<String>,
 }
@@ -114,16 +114,16 @@ impl Client {
         if self.run.layout.fragments[fragment].is_passing_at(self.run.layout.nodes[self.session.node].site) {
             return Ok(());
         }
-        let after_seq = self.cursors.get(&fragment).copied().unwrap_or(0);
-        let changes = match read_feed(&self.run, &mut self.session, fragment, after_seq).await? {
+        let place = self.cursors.entry(fragment).or_default();
+        let after_seq = place.seq;
+        let changes = match read_feed(&self.run, &mut self.session, fragment, place).await? {
+            Ok(changes) if changes.is_empty() => return Ok(()),
             Ok(changes) => changes,
             Err(failed) => {
-                self.cursors.extend(last_gone(&failed).map(|seq| (fragment, seq)));
+                self.cursors.extend(last_gone(&failed).map(|place| (fragment, place)));
                 return Ok(());
             }
         };
-        let Some(last) = changes.last() else { return Ok(()) };
-        self.cursors.insert(fragment, last.seq);
         let (node, end) = (self.session.node, self.run.now());
         self.run.record(&Event::Feed(FeedRead { node, fragment, end, after_seq, changes, is_final: false }))
     }
@@ -150,26 +150,39 @@ impl Client {
     }
 }
 
-/// The last change that is no longer kept, if that is why a feed could not be read.
-pub fn last_gone(failed: &Failed) -> Option<u64> {
+/// How far a feed has been read.
+pub struct Place {
+    pub seq: u64,
+    pub cursor: String,
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self { seq: 0, cursor: "0".to_owned() }
+    }
+}
+
+/// That of the last change that is no longer kept, if that is why a feed could not be read.
+pub fn last_gone(failed: &Failed) -> Option<Place> {
     const CHANGES_TRIMMED: &str = "55T04";
     let Outcome::Refused { code, message } = failed else { return None };
-    message.split(' ').find_map(|word| word.parse().ok()).filter(|_| code == CHANGES_TRIMMED)
+    let seq = message.split(' ').find_map(|word| word.parse().ok()).filter(|_| code == CHANGES_TRIMMED)?;
+    Some(Place { seq, cursor: message.split_once("follows cursor ")?.1.split_whitespace().next()?.to_owned() })
 }
 
 pub fn is_lost_to_reseed(run: &Run, node: NodeIndex, fragment: &Fragment, failed: &Failed) -> bool {
     run.layout.may_lose_feed(fragment, node) && last_gone(failed).is_some()
 }
 
-/// One page of a change feed. The outer error is for an answer that no fault excuses.
+/// One page of a change feed, past which it moves the `place`. The outer error is for an answer that no fault excuses.
 pub async fn read_feed(
     run: &Run,
     session: &mut Session,
     fragment: FragmentIndex,
-    after_seq: u64,
+    place: &mut Place,
 ) -> Result<Result<Vec<Change>, Failed>> {
     let fragment = &run.layout.fragments[fragment];
-    let statement = sql::changes(fragment, after_seq, FEED_PAGE);
+    let statement = sql::changes(fragment, &place.cursor, FEED_PAGE);
     let answer = match session.query(&statement).await {
         Ok(answer) => answer,
         Err(failed) if is_lost_to_reseed(run, session.node, fragment, &failed) => return Ok(Err(failed)),
@@ -179,5 +192,9 @@ pub async fn read_feed(
         Err(failed) => return Ok(Err(failed)),
     };
     let rows = answer.outcomes.iter().flat_map(|outcome| &outcome.rows);
-    rows.map(|row| sql::parse_change(row)).collect::<Result<_>>().map(Ok).with_context(|| statement)
+    let changes: Vec<_> = rows.clone().map(|row| sql::parse_change(row)).collect::<Result<_>>().context(statement)?;
+    if let Some((change, cursor)) = changes.last().zip(rows.last().and_then(|row| row.last()?.clone())) {
+        *place = Place { seq: change.seq, cursor };
+    }
+    Ok(Ok(changes))
 }

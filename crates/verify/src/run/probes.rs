@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 
-use super::clients::{last_gone, read_feed};
+use super::clients::{Place, last_gone, read_feed};
 use super::requests::Requests;
 use super::session::{Failed, Session};
 use super::{Run, booker, sql, tagger};
@@ -155,13 +155,13 @@ impl Prober {
     }
 
     async fn whole_feed(&mut self, fragment: FragmentIndex) -> Result<Result<(), Failed>> {
-        let after_seq = match self.feed_start(fragment).await? {
-            Ok(seq) => seq,
+        let mut place = match self.feed_start(fragment).await? {
+            Ok(place) => place,
             Err(failed) => return Ok(Err(failed)),
         };
-        let mut changes: Vec<Change> = Vec::new();
+        let (after_seq, mut changes) = (place.seq, Vec::<Change>::new());
         loop {
-            match read_feed(&self.run, &mut self.session, fragment, after_seq + changes.len() as u64).await? {
+            match read_feed(&self.run, &mut self.session, fragment, &mut place).await? {
                 Ok(page) if page.is_empty() => break,
                 Ok(page) => changes.extend(page),
                 Err(failed) => return Ok(Err(failed)),
@@ -171,15 +171,15 @@ impl Prober {
         self.run.record(&Event::Feed(FeedRead { node, fragment, end, after_seq, changes, is_final: true })).map(Ok)
     }
 
-    /// How many changes come before the first that the node must keep. A copy's feed begins when it was last filled or reseeded.
-    async fn feed_start(&mut self, fragment: FragmentIndex) -> Result<Result<u64, Failed>> {
+    /// The place before the first change that the node must keep. A copy's feed begins when it was last filled or reseeded.
+    async fn feed_start(&mut self, fragment: FragmentIndex) -> Result<Result<Place, Failed>> {
         let (layout, node) = (&self.run.layout, self.session.node);
         let fragment = &layout.fragments[fragment];
         if !fragment.is_passing_at(layout.nodes[node].site) && !layout.may_lose_feed(fragment, node) {
-            return Ok(Ok(0));
+            return Ok(Ok(Place::default()));
         }
-        match self.session.query(&sql::changes(fragment, 0, 1)).await {
-            Ok(_) => Ok(Ok(0)),
+        match self.session.query(&sql::changes(fragment, "0", 1)).await {
+            Ok(_) => Ok(Ok(Place::default())),
             Err(failed) => Ok(last_gone(&failed).ok_or(failed)),
         }
     }

@@ -30,10 +30,10 @@ pub fn statement(Fragment { table, owner, .. }: &Fragment, action: Action, id: I
     }
 }
 
-pub fn changes(Fragment { table, owner, .. }: &Fragment, after_seq: u64, rows_max: usize) -> String {
-    format!(
-        "SELECT seq, position, op, key, new_row FROM tidemark.changes('{table}', '{owner}', {after_seq}, {rows_max})"
-    )
+/// `after` is a cursor, or 0. The last column is each change's own.
+pub fn changes(Fragment { table, owner, .. }: &Fragment, after: &str, rows_max: usize) -> String {
+    let feed = format!("tidemark.changes('{table}', '{owner}', '{after}', {rows_max})");
+    format!("SELECT seq, position, op, key, new_row, cursor FROM {feed}")
 }
 
 pub fn parse_row(columns: &[Option<String>]) -> Result<Row> {
@@ -43,7 +43,7 @@ pub fn parse_row(columns: &[Option<String>]) -> Result<Row> {
 }
 
 pub fn parse_change(columns: &[Option<String>]) -> Result<Change> {
-    let [Some(seq), Some(position), Some(op), Some(key), new_row] = columns else {
+    let [Some(seq), Some(position), Some(op), Some(key), new_row, _] = columns else {
         bail!("unexpected columns {columns:?}");
     };
     let key = serde_json::from_str::<Value>(key)?["k"].as_i64().with_context(|| format!("no k in the key {key}"))?;

@@ -194,20 +194,21 @@ async fn whole_feed(
     session: &mut Session,
     Fragment { owner, .. }: &Fragment,
 ) -> Result<Result<Vec<TagChange>, Failed>> {
-    let mut changes = Vec::new();
+    let (mut changes, mut cursor) = (Vec::new(), "0".to_owned());
     loop {
         let after = changes.len();
         let statement = format!(
-            "SELECT position, key ->> 'k', new_row FROM tidemark.changes('{TABLE}', '{owner}', {after}, {FEED_PAGE})"
+            "SELECT position, key ->> 'k', new_row, cursor FROM tidemark.changes('{TABLE}', '{owner}', '{cursor}', {FEED_PAGE})"
         );
         let answer = match session.query(&statement).await {
             Ok(answer) => answer,
             Err(failed) => return Ok(Err(failed)),
         };
         for columns in answer.outcomes.iter().flat_map(|outcome| &outcome.rows) {
-            let [Some(position), Some(key), row] = &columns[..] else {
+            let [Some(position), Some(key), row, Some(next)] = &columns[..] else {
                 anyhow::bail!("unexpected columns {columns:?}")
             };
+            cursor.clone_from(next);
             let row = row.as_deref().map(serde_json::from_str).transpose()?;
             changes.push(TagChange { position: position.clone(), key: key.parse()?, row });
         }

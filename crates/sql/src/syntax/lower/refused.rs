@@ -14,7 +14,7 @@ const STATEMENTS: &[(&[&str], &str)] = &[
     (&["checkpoint", "cluster", "reindex"],
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),
-    (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, after_seq, max_rows)."),
+    (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, cursor, max_rows)."),
     (&["lock"], "Every transaction is serializable without it. SELECT ... FOR UPDATE queues for rows."),
     (&["merge"], "Use INSERT ... ON CONFLICT."),
     (&["call"], "Make it a function, and SELECT it."),
