@@ -22,7 +22,7 @@ use tidemark_base::{
 };
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
-use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, inherited};
+use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, inherited, WRITE_TIME};
 use tidemark_value::{Type, Value};
 
 use crate::executor::ANSWER_BYTES_MAX;
@@ -712,9 +712,9 @@ fn short_hash(text: &str) -> u32 {
 
 /// `search_path`, and the settings with a dot in their names. Timeouts and the like may differ between attempts. RESET leaves a
 /// custom setting empty, where a new connection has none. What a session inherits can change between attempts without its client's doing.
-/// A position is kept for only seconds, so a repeat must be free to read at another.
+/// A position is kept for only seconds, so a repeat must be free to read at another. The time of `tidemark each` is in its id.
 fn meaningful_settings(call: &Call) -> Vec<&(String, String)> {
-    let may_differ = |name: &str| [AT, KNOWN_DUMP_EDITION].contains(&name) || inherited(name).is_some();
+    let may_differ = |name: &str| [AT, KNOWN_DUMP_EDITION, WRITE_TIME].contains(&name) || inherited(name).is_some();
     let is_meaningful = |(name, value): &&(String, String)| {
         name == "search_path" || name.contains('.') && !value.is_empty() && !may_differ(name)
     };

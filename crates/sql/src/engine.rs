@@ -273,7 +273,7 @@ impl Engine {
             unit.assumes.add(routine.unit.assumes);
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
-            unit.passes_clock |= routine.unit.passes_clock;
+            unit.reads_clock |= routine.unit.reads_clock;
             unit.reads_settings |= routine.unit.reads_settings;
             unit.reads_feed_or_draw |= routine.unit.reads_feed_or_draw;
             unit.reads_sequences |= routine.unit.reads_sequences;
@@ -313,8 +313,6 @@ impl Engine {
             guarded: unit.guarded,
             chances: unit.chances,
             reads_clock: unit.reads_clock,
-            passes_clock: unit.passes_clock || unit.reads_clock && unit.passes_computed_column,
-            clock_orders: unit.clock_orders,
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,
             wear: unit.wear,

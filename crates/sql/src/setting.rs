@@ -100,6 +100,8 @@ pub const SCOPE: &str = "tidemark.scope";
 /// A list of owners, with commas. A write then changes or adds only their rows, and skips the others. `tidemark each` gives every
 /// site its share in this way.
 pub const WRITE_OWNERS: &str = "tidemark.write_owners";
+/// What `now()` and its kin give beside [`WRITE_OWNERS`], from format 12 on. `tidemark each` gives every site the same.
+pub const WRITE_TIME: &str = "tidemark.write_time";
 /// `pg_dump` turns it off, to say that it wants every row or an error.
 pub const ROW_SECURITY: &str = "row_security";
 
@@ -239,6 +241,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.waited_for", Kind::Session),
     quiet(WITHOUT_SITES, Kind::Free("")),
     quiet(WRITE_OWNERS, Kind::Free("")),
+    quiet(WRITE_TIME, Kind::Free("")),
     reported("TimeZone", UTC),
     quiet("transaction_deferrable", Kind::Free("off")),
     quiet("transaction_isolation", ISOLATION),

@@ -82,6 +82,13 @@ impl Context {
         self.clock_reached = self.clock_reached.max(Some(moment));
     }
 
+    /// Has the transaction and its statement begin at `time`. `clock_timestamp()` does not go back.
+    pub fn go_by(&mut self, time: Timestamp) {
+        let reached = self.clock();
+        (self.now, self.statement_began) = (time, time);
+        self.wait_until(reached);
+    }
+
     fn clock(&self) -> Timestamp {
         Timestamp(self.statement_began.0 + (self.computed_nanoseconds / 1000).cast_signed())
     }

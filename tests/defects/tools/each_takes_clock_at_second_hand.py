@@ -1,9 +1,9 @@
 """`each` accepts an OFFSET, an order or an owner that gets the time through a function's argument or another query's column.
 
 Class: wrong
-Promise: docs/scope.md: a statement that picks among several owners' rows by the clock, or takes an owner from it, gets 0A000.
-Cause: `ClockUse` passes an OFFSET, an argument or an owner whose value it cannot follow.
-Right outcome: a refusal, while the same statement with a constant in the clock's place writes 500 rows.
+Promise: docs/scope.md: `now()` gives the time at which the run began, at every site.
+Cause: each site read its own clock, and the check passed an OFFSET, an argument or an owner whose value it could not follow.
+Right outcome: each statement writes 500 rows, as with a constant in the clock's place, and all rows get one time, also in a resumed run.
 """
 
 from _limits import must, patiently
@@ -27,6 +27,10 @@ CASES = {
     "owner from a join": f"FROM (SELECT DISTINCT {OWNER} c) x WHERE port = c",
     "owner from a plain join": f"FROM (SELECT {OWNER} c) x WHERE port = c",
     "owner from VALUES": f"FROM (VALUES ({OWNER})) x (c) WHERE port = c",
+    "owner from a UNION": f"port IN (SELECT {OWNER} UNION SELECT 'none')",
+    "owner from a FULL JOIN": f"port IN (SELECT c FROM (SELECT {OWNER} c) x FULL JOIN (SELECT 'none' d) y ON c = d)",
+    "owner from a window": f"port IN (SELECT max({OWNER}) OVER ())",
+    "owner from a recursive query": f"port IN (WITH RECURSIVE r (c) AS (SELECT {OWNER} UNION SELECT c FROM r) TABLE r)",
 }
 # The clock picks nothing here.
 INDEPENDENT = [
@@ -42,7 +46,7 @@ def size(rest):
     must(folder, "each", "UPDATE t SET n = 0")
     done = tidemark(folder, "each", f"UPDATE t SET n = 1 {'' if rest.startswith('FROM') else 'WHERE'} {rest}")
     if done.returncode:
-        return "refused" if "the clock" in done.stdout + done.stderr else done.stderr
+        return done.stdout + done.stderr
     return sql(a, "SET LOCAL tidemark.max_lag = 0; SELECT count(*) FROM t WHERE n = 1")[0][0]
 
 
@@ -61,5 +65,16 @@ with cluster(TOML) as (folder, sites):
     patiently(sites["B"], "SELECT same('A')")
     controls = INDEPENDENT + [it.format("time '10:00:01.0003'") for it in CASES.values()]
     assert set(accepted := [size(it) for it in controls]) == {500}, accepted
-    sizes = {name: size(it.format("now()")) for name, it in CASES.items()}
-verdict(set(sizes.values()) != {"refused"}, f"they wrote {sizes}")
+    sizes = {name: {size(it.format("now()")) for _ in range(2)} for name, it in CASES.items()}
+    # B's part fails at first, and runs later.
+    sql(a, "CREATE TABLE stamps (port text PRIMARY KEY, n int, at timestamptz[])")
+    for port, n in ("A", 1), ("B", 0):
+        patiently(sites[port], f"INSERT INTO stamps VALUES ('{port}', {n})")
+    stamp = "UPDATE stamps SET n = 1 / n, at = ARRAY[now(), statement_timestamp(), localtimestamp]"
+    [(began,)] = sql(a, "SELECT now()")
+    run = tidemark(folder, "each", stamp).stdout.split()[1]
+    patiently(sites["B"], "UPDATE stamps SET n = 1 WHERE port = 'B'")
+    must(folder, "each", stamp, "--resume", run)
+    times = {at for port in "AB" for at in patiently(sites[port], f"SELECT at FROM stamps WHERE port = '{port}'")[0][0]}
+is_wrong = any(it != {500} for it in sizes.values()) or len(times) != 1 or min(times) < began
+verdict(is_wrong, f"they wrote {sizes}, and the stamps are {times}")

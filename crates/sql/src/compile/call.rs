@@ -88,7 +88,6 @@ impl Compiler<'_> {
             self.unit.callees.len() - 1
         });
         self.volatile_calls += usize::from(function.volatile);
-        self.note_clock_in_arguments(&arguments);
         self.outlines.may_draw = true;
         self.uses.calls += 1;
         self.uses.reads += usize::from(!function.volatile);

@@ -4,7 +4,6 @@
 //! the columns of each row being looked at. So a correlated subquery or a statement in a function needs no binding,
 //! and running one allocates nothing for its inputs. A plan is immutable, and shared between threads.
 
-mod clock_use;
 mod expr;
 mod query;
 mod reach;
@@ -20,7 +19,6 @@ use std::sync::Arc;
 
 use tidemark_value::ChangedSettings;
 
-pub use clock_use::{ClockOrder, ClockUse};
 pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind, Use};
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input, Kept,
@@ -61,12 +59,9 @@ pub struct Plan {
     /// See [`Unit::guarded`].
     pub guarded: BTreeSet<Requirement>,
     pub chances: BTreeSet<Chance>,
-    pub clock_orders: BTreeSet<ClockOrder>,
     pub reads_feed_or_draw: bool,
-    /// Whether the statement itself does.
+    /// This covers its functions too.
     pub reads_clock: bool,
-    /// See [`Unit::passes_clock`]. This covers its functions too.
-    pub passes_clock: bool,
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
@@ -153,7 +148,7 @@ pub struct Chance {
     /// Its [`Select::outline`], unless it is a function or `VALUES`.
     pub query: Option<usize>,
     pub reads_tables: bool,
-    pub is_by_clock: bool,
+    pub is_by_local_state: bool,
     /// The columns of the queries around it that it reads.
     pub outer: Vec<Slot>,
 }
@@ -174,13 +169,8 @@ pub struct Unit {
     pub writes: bool,
     pub has_volatile_call: bool,
     pub chances: BTreeSet<Chance>,
-    pub clock_orders: BTreeSet<ClockOrder>,
     pub reads_feed_or_draw: bool,
     pub reads_clock: bool,
-    /// Whether it gives a user's function an argument that is computed from the clock.
-    pub passes_clock: bool,
-    /// Whether it gives one a column of a query, which may hold the time.
-    pub passes_computed_column: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     /// Whether it cancels statements or ends connections.
@@ -203,9 +193,9 @@ pub struct Unit {
 }
 
 impl Unit {
-    /// Whether it reads anything that each site has its own of.
+    /// Whether it reads anything that each site has its own of. The parts of `tidemark each` share one time.
     pub fn reads_local_state(&self) -> bool {
-        self.reads_clock || self.reads_settings || self.looks_up_names || self.reads_system_tables
+        self.reads_settings || self.looks_up_names || self.reads_system_tables
     }
 }
 

@@ -12,7 +12,7 @@ use crate::syntax::tree::SetOperator;
 /// What the sites must agree on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Subject {
-    /// Which rows there are. Each site may pick them by its own clock and state, as it has its own snapshot too.
+    /// Which rows there are. Each site may pick them by its own state, as it has its own snapshot too.
     Rows,
     /// The values of some columns, in whichever rows there are.
     Values,
@@ -84,9 +84,8 @@ impl<'plan> Agreement<'plan> {
                 self.read.insert(*slot);
                 true
             }
-            Expr::Builtin(builtin) if builtin.function.volatility == Volatility::Volatile => false,
-            Expr::Builtin(builtin) if builtin.function.volatility != Volatility::Stable => true,
-            Expr::Builtin(_) | Expr::System(..) => self.subject == Subject::Rows,
+            Expr::Builtin(builtin) => builtin.function.volatility != Volatility::Volatile,
+            Expr::System(..) => self.subject == Subject::Rows,
             Expr::Intrinsic(intrinsic) => !intrinsic.operation.is_volatile(),
             Expr::Call { callee, .. } => self.routine(*callee),
             Expr::Subquery(it) => self.strictly(true, Subject::Values, |this| this.whole(&it.select)),
@@ -120,7 +119,7 @@ impl<'plan> Agreement<'plan> {
         let has_windows = query.expansion.as_ref().is_some_and(|it| it.windows.is_some());
         let compete = is_cut || has_windows || !query.distinct_on.is_empty();
         let has_ties = query.picks_among_ties && self.may_have_ties.is_none_or(|it| !std::ptr::eq(it, query));
-        // Where rows compete, one that one site's clock leaves out makes room for another site's.
+        // Where rows compete, one that one site's state leaves out makes room for another site's.
         if self.subject != Subject::Values && has_ties
             || compete
                 && self.subject == Subject::Rows

@@ -7,15 +7,15 @@ use tidemark_value::CastContext;
 use super::agreement::{Agreement, Subject};
 use crate::catalog::{Catalog, ReferentialAction, Table};
 use crate::error::{Result, unsupported};
-use crate::plan::{
-    Chance, Choice, ClockOrder, ClockUse, Conflict, Data, Expr, Insert, Plan, Select, Source, Test, Unit, Write,
-    WriteKind,
-};
+use crate::plan::{Chance, Conflict, Data, Expr, Insert, Plan, Select, Source, Unit, Write, WriteKind};
 
-pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) -> Result {
+/// All parts read the same clock, if it `has_one_time`.
+pub fn require_independent(write: &Write, plan: &Plan, has_one_time: bool, access: &mut dyn Access) -> Result {
     let refuse = |what: &str, hint| Err(unsupported(format!("{what} under `tidemark each`"), hint).into());
     if sole_owner(write).is_some() {
         Ok(())
+    } else if plan.reads_clock && !has_one_time {
+        refuse("reading the clock before format 12", "Run `tidemark upgrade`, or give the time as a constant.")
     } else if plan.routines.iter().any(|(routine, _)| routine.unit.writes) {
         refuse("a function that writes", "Run the statement at each site yourself, for the owners that it writes.")
     } else if plan.reads_feed_or_draw {
@@ -25,20 +25,17 @@ pub fn require_independent(write: &Write, plan: &Plan, access: &mut dyn Access) 
     } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
         let hint = "Join it on the owner column, and not in a function; or first copy what you need to another table.";
         refuse("reading other owners' rows of a table that is written", hint)
-    } else if plan.routines.iter().any(|(routine, _)| samples(&routine.unit, plan))
+    } else if plan.routines.iter().any(|(routine, _)| samples(&routine.unit))
         || !plan.chances.iter().all(|chance| concerns_one_site(chance, write))
-        || plan.clock_orders.iter().any(|order| order.uses.holds_in(plan) && !is_at_one_site(order, write))
     {
         let hint = "End each ORDER BY with the primary key's columns, and first store what is drawn once for all rows.";
         refuse(
-            "a volatile query, or a LIMIT, a DISTINCT ON or a window whose order may have ties or go by the clock,",
+            "a volatile query, or a LIMIT, a DISTINCT ON or a window whose order may have ties or go by a setting,",
             hint,
         )
     } else if matches!(&write.kind, WriteKind::Insert(insert) if !agrees_on_owners(write, insert, plan)) {
         let hint = "Give the owner column the owner of the row that is read, or call volatile functions only for other columns.";
         refuse("an INSERT whose rows or owners each site may work out differently", hint)
-    } else if takes_owner_from_clock(write, plan) {
-        refuse("taking an owner from the clock", "Work out the owner first, and name it.")
     } else {
         Ok(())
     }
@@ -124,58 +121,9 @@ fn has_rows_of_tables(query: &Select) -> bool {
     }
 }
 
-/// Whether an UPDATE or a DELETE compares its rows' owner with a value that comes from the clock.
-fn takes_owner_from_clock(write: &Write, plan: &Plan) -> bool {
-    let mut choices = match &write.kind {
-        WriteKind::Insert(_) => return false,
-        // One that only seeks one owner has no reach.
-        WriteKind::Update(scan, _) | WriteKind::Delete(scan, _) => {
-            Vec::from_iter(scan.probes.iter().flat_map(|it| &it.owner))
-        }
-        WriteKind::Joined(_) => vec![],
-    };
-    let written = write.reaches.iter().filter(|reach| reach.is_written);
-    let mut tests = Vec::from_iter(written.flat_map(|reach| reach.by_rows.iter().chain([&reach.by_values])));
-    // The slots that other queries fill from the clock.
-    let mut timed = Vec::new();
-    while let Some(test) = tests.pop() {
-        let use_by = |value, query| ClockUse::of([value].into_iter(), query, |slot| timed.contains(&slot));
-        match test {
-            Test::Among(choice) => choices.push(choice),
-            // A function may well ask of each owner whether it is open now.
-            Test::Holds(condition) if use_by(condition, None) > ClockUse::IfFunctionsDo => return true,
-            Test::All(inner) | Test::Any(inner) => tests.extend(inner),
-            Test::ForSomeRow(each) => {
-                let columns = each.slots.iter().zip(&each.rows.outputs);
-                let found = Vec::from_iter(columns.filter(|it| use_by(it.1, Some(&each.rows)).holds_in(plan)));
-                timed.extend(found.iter().map(|it| *it.0));
-                tests.push(&each.test);
-            }
-            _ => {}
-        }
-    }
-    let owners = choices.into_iter().map(|(Choice::One(it) | Choice::AnyOf(it))| it);
-    ClockUse::of(owners, None, |slot| timed.contains(&slot)).holds_in(plan)
-}
-
-/// Unlike a random one, such an order is the same for all of a site's rows, even if it is worked out for each of them.
-fn is_at_one_site(order: &ClockOrder, write: &Write) -> bool {
-    let mut reads = write.reaches.iter().filter(|reach| order.tables.contains(&reach.admitted));
-    reads.all(|reach| reach.by_values.keeps_to_written())
-        || picks_within_owners(write)
-            .is_some_and(|query| order.query == query.outline || hands_on(query, Some(order.query)))
-}
-
-fn samples(function: &Unit, plan: &Plan) -> bool {
-    let is_by_clock = |order: &ClockOrder| match order.uses {
-        ClockUse::IfStatementDoes => plan.passes_clock || ClockUse::IfFunctionsDo.holds_in(plan),
-        uses => uses.holds_in(plan),
-    };
-    function.clock_orders.iter().any(is_by_clock)
-        || function
-            .chances
-            .iter()
-            .any(|chance| chance.reads_tables && (function.has_volatile_call || chance.is_by_clock))
+fn samples(function: &Unit) -> bool {
+    let may_differ = |chance: &Chance| function.has_volatile_call || chance.is_by_local_state;
+    function.chances.iter().any(|chance| chance.reads_tables && may_differ(chance))
 }
 
 fn concerns_one_site(chance: &Chance, write: &Write) -> bool {

@@ -2,8 +2,8 @@
 //! statement unless they are all held here. Its scans then [read](Machine::may_read) those owners and skip the others.
 
 use smallvec::SmallVec;
-use tidemark_base::{Direction, Fragment, Mode, OwnerId, Scope, Stop};
-use tidemark_value::Value;
+use tidemark_base::{Direction, Format, Fragment, Mode, OwnerId, Scope, Stop};
+use tidemark_value::{Cast, Type, Value};
 
 use super::scan::{Reading, refusal};
 use super::seek::choices;
@@ -11,7 +11,7 @@ use super::{ALL, Machine};
 use crate::catalog::Table;
 use crate::error::{Checked, Error, Result, SqlError, unsupported};
 use crate::plan::{Action, Choice, Data, KeyTest, Match, Reach, RowTest, Scan, Slot, Test};
-use crate::setting::{WRITE_OWNERS, changed};
+use crate::setting::{WRITE_OWNERS, WRITE_TIME, changed};
 use crate::{scope, stack};
 
 /// The owners whose rows could still match.
@@ -70,8 +70,15 @@ impl Machine<'_> {
             self.access.placement().owner_named(name.trim()).ok_or_else(unknown)
         };
         let owners: Vec<_> = names.split(',').map(owner).collect::<Checked<_>>()?;
+        let time = changed(settings, WRITE_TIME).filter(|_| self.access.format() >= Format::TWELVE);
+        let has_one_time = time.is_some();
+        if let Some(time) = time
+            && let Value::Timestamp(time) = Cast::explicit(Type::Text, Type::Timestamptz)?.apply(Value::text(time))?
+        {
+            self.context.go_by(time);
+        }
         if self.access.placement().owners().any(|owner| !owners.contains(&owner)) {
-            super::parts::require_independent(write, self.plan, self.access)?;
+            super::parts::require_independent(write, self.plan, has_one_time, self.access)?;
         }
         self.share = Some(Box::new(Share { row: write.row, owners }));
         Ok(())

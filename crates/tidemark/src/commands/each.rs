@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use jiff::Timestamp;
 use tidemark_base::{Format, Formats};
 use tidemark_harness::{Failure, Outcome, Target, Topology, Writer};
-use tidemark_sql::setting::{SCOPE, WRITE_OWNERS};
+use tidemark_sql::setting::{SCOPE, WRITE_OWNERS, WRITE_TIME};
 use tidemark_sql::{Command, Statement, literal};
 use tokio::task::JoinSet;
 
@@ -20,6 +20,7 @@ const NOT_READY: &str = "55000";
 const ALREADY_COMMITTED: &str = "55T05";
 /// A site keeps a request id for a day. This leaves time for the retries of a run.
 const RESUMABLE_SECONDS: i64 = 24 * 3600 - 300;
+const TIME_TIMEOUT: Duration = Duration::from_secs(30);
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -51,9 +52,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
     let shares =
         BTreeSet::from_iter(topology.owners().map(|owner| format!("{owner}={}\n", topology.writers(owner)[0])));
-    let id = run_id(arguments.resume, &(String::from_iter(shares) + text), Timestamp::now().as_second())?;
-    say!("Run {id}");
     let targets = topology.sites.iter().map(|site| endpoints.direct(site)).collect::<anyhow::Result<Vec<_>>>()?;
+    let (id, time) = run_id(arguments.resume, &(String::from_iter(shares) + text), clusters_time(&targets).await?)?;
+    say!("Run {id}");
+    let timing = format!("SET LOCAL {WRITE_TIME} = '{time}';");
     let mut parts = Vec::new();
     for (site, target) in topology.sites.iter().zip(targets) {
         let owners = share_of(site, &topology).join(", ");
@@ -63,11 +65,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             parts.push(Part { site, target, owners, sql });
         }
     }
-    require_verdicts(&parts).await?;
+    // An earlier release knows no such setting. It has no effect until all nodes have this one.
+    let timing = if require_verdicts(&parts, &timing).await? { timing } else { String::new() };
     let mut runs = Vec::new();
     for Part { site, target, owners, sql } in parts {
         let (mut writer, topology, request_id) =
             (Writer::new(target, 0), topology.clone(), format!("tidemark each {id}"));
+        let sql = format!("{timing} {sql}");
         let run = async move { (write(&mut writer, &topology, &request_id, &sql).await, writer.is_in_doubt()) };
         runs.push((site, owners, tokio::spawn(run)));
     }
@@ -91,26 +95,45 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// By the first node that answers, since this machine's clock may be wrong.
+async fn clusters_time(sites: &[Target]) -> anyhow::Result<Timestamp> {
+    let mut answers = JoinSet::new();
+    for (site, node) in sites.iter().flat_map(|site| (0..site.addresses.len()).map(|node| (site.clone(), node))) {
+        let ask = async move { site.connect_to(node).await?.query("SELECT now()").await };
+        answers.spawn(tokio::time::timeout(TIME_TIMEOUT, ask));
+    }
+    while let Some(answer) = answers.join_next().await {
+        if let Ok(Ok(answer)) = answer?
+            && let Some(time) = answer.outcomes.iter().flat_map(|it| &it.rows).flatten().flatten().next()
+        {
+            return Ok(time.parse()?);
+        }
+    }
+    bail!("no site answers, so this command ran the statement at no site. See `tidemark status`, and run it again")
+}
+
 /// Nodes of two releases may judge a statement differently, and any node may lead by the time that its part comes. So all are asked
 /// first. A site that is silent may run this release when the run is resumed, so a node that does must judge in its place.
-async fn require_verdicts(parts: &[Part<'_>]) -> anyhow::Result<()> {
+/// Returns whether all that have answered are of this release.
+async fn require_verdicts(parts: &[Part<'_>], timing: &str) -> anyhow::Result<bool> {
     let mut verdicts = JoinSet::new();
     for (at, part) in parts.iter().enumerate() {
         // Only the second is sure to see the newest schema, but only the first to be answered while a site is away.
         for lag in ["", "SET LOCAL tidemark.max_lag = 0;"] {
             for node in 0..part.target.addresses.len() {
-                let ask = verdict(part.target.clone(), node, format!("{lag} {}", part.sql));
+                let ask = verdict(part.target.clone(), node, timing.to_owned(), format!("{lag} {}", part.sql));
                 verdicts.spawn(async move { (at, tokio::time::timeout(VERDICT_TIMEOUT, ask).await) });
             }
         }
     }
-    let (mut answered, mut judged_for) = (BTreeSet::new(), BTreeSet::new());
+    let (mut answered, mut judged_for, mut are_all_new) = (BTreeSet::new(), BTreeSet::new(), true);
     while let Some(verdict) = verdicts.join_next().await {
         let (at, verdict) = verdict?;
         let Part { site, target, .. } = &parts[at];
         match verdict {
             Ok(Ok(is_of_this_release)) => {
                 answered.insert(site);
+                are_all_new &= is_of_this_release;
                 judged_for.extend(is_of_this_release.then_some(&target.login.user));
             }
             Ok(Err(failure)) if failure.code() == REFUSED => {
@@ -126,37 +149,44 @@ async fn require_verdicts(parts: &[Part<'_>]) -> anyhow::Result<()> {
              later, so this command ran it at no site. See `tidemark status`, and run it again",
             target.login.user
         ),
-        None => Ok(()),
+        None => Ok(are_all_new),
     }
 }
 
 /// Whether the node is of this release or a later one, unless it refuses `sql` or cannot be asked. In a READ ONLY block a node
 /// gives its verdict, and then fails before it reads a row.
-async fn verdict(site: Target, node: usize, sql: String) -> Result<bool, Failure> {
+async fn verdict(site: Target, node: usize, timing: String, sql: String) -> Result<bool, Failure> {
     let mut connection = site.connect_to(node).await?;
     let known = connection.query(NEWEST_FORMAT_QUERY).await?.outcomes.pop().unwrap_or_default().rows;
-    match connection.query(&format!("BEGIN READ ONLY; {sql}")).await {
+    let is_new =
+        known.iter().flatten().flatten().any(|it| it.parse().is_ok_and(|it| Format(it) >= Formats::KNOWN.newest));
+    match connection.query(&format!("BEGIN READ ONLY; {} {sql}", if is_new { &timing } else { "" })).await {
         Err(failure) if failure.code() == REFUSED => Err(failure),
-        _ => Ok(known
-            .iter()
-            .flatten()
-            .flatten()
-            .any(|it| it.parse().is_ok_and(|it| Format(it) >= Formats::KNOWN.newest))),
+        _ => Ok(is_new),
     }
 }
 
 /// Only the site that did a part knows of that, and only for a day. So an id has the time of its run, and a checksum that
-/// covers the `work`: the statement, and who does which share.
-fn run_id(resumed: Option<String>, work: &str, now: i64) -> anyhow::Result<String> {
+/// covers the `work`: the statement, and who does which share. Returns that time too, which is every part's `now()`.
+fn run_id(resumed: Option<String>, work: &str, now: Timestamp) -> anyhow::Result<(String, Timestamp)> {
     let sealed = |start: &str| format!("{start}-{:08x}", crc32fast::hash(format!("{start} {work}").as_bytes()));
-    let Some(id) = resumed else { return Ok(sealed(&format!("{now:x}-{:016x}", rand::random::<u64>()))) };
+    let id = resumed.unwrap_or_else(|| {
+        let (second, micros, random) = (now.as_second(), now.subsec_microsecond(), rand::random::<u64>() >> 20);
+        sealed(&format!("{second:x}-{micros:05x}{random:011x}"))
+    });
+    let time_in = |start: &str| {
+        let (second, rest) = start.split_once('-')?;
+        let micros = i32::from_str_radix(rest.get(..5)?, 16).ok()? % 1_000_000;
+        Timestamp::new(i64::from_str_radix(second, 16).ok()?, micros * 1000).ok()
+    };
     let advice = "Nothing was done. If need be, run the statement yourself for the owners whose parts are not done";
     let start = id.rsplit_once('-').map(|it| it.0).filter(|start| sealed(start) == id);
-    let began = start.and_then(|start| i64::from_str_radix(start.split_once('-')?.0, 16).ok()).with_context(|| {
+    let began = start.and_then(time_in).with_context(|| {
         format!("that is not the id of a run of this statement, or the sites or groups have changed since. {advice}")
     })?;
-    ensure!(now - began < RESUMABLE_SECONDS, "that run is a day old, so the sites may have forgotten it. {advice}");
-    Ok(id)
+    let age = now.as_second() - began.as_second();
+    ensure!(age < RESUMABLE_SECONDS, "that run is a day old, so the sites may have forgotten it. {advice}");
+    Ok((id, began))
 }
 
 /// An owner that the folder has not heard of would be in no site's share.
@@ -179,9 +209,10 @@ mod tests {
 
     #[test]
     fn only_the_same_work_is_resumed_and_only_for_a_day() {
-        let id = run_id(None, "work", 1000).unwrap();
-        let resumed = |id: &str, work, hours: i64| run_id(Some(id.to_owned()), work, 1000 + hours * 3600).ok();
-        assert_eq!(resumed(&id, "work", 23).as_ref(), Some(&id));
+        let after = |hours: i64| jiff::Timestamp::new(1000 + hours * 3600, 999_999_000).unwrap();
+        let (id, _) = run_id(None, "work", after(0)).unwrap();
+        let resumed = |id: &str, work, hours| run_id(Some(id.to_owned()), work, after(hours)).ok();
+        assert_eq!(resumed(&id, "work", 23), Some((id.clone(), after(0))));
         assert_eq!(resumed(&id, "work", 24), None);
         assert_eq!(resumed(&id, "other work", 0), None);
         assert_eq!(resumed(&id.replacen('-', "-0", 1), "work", 0), None);

@@ -38,7 +38,7 @@ use super::terms::conjunction;
 use crate::catalog::Table;
 use crate::error::Result;
 use crate::plan::{
-    Chance, ClockOrder, ClockUse, Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use,
+    Chance, Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use,
 };
 use crate::sampling::Oracle;
 use crate::stack;
@@ -96,42 +96,22 @@ impl Compiler<'_> {
             return Ok(());
         }
         select.picks_among_ties = ties::picks_among_ties(select);
-        let is_by_clock = ties::picks_by_clock(select, &self.unit, self.planning.first_slot);
+        let is_by_local_state = ties::picks_by_local_state(select, &self.unit, self.planning.first_slot);
         if let Some(outline) = self.outlines.get(select.outline)
-            && (select.picks_among_ties || outline.is_volatile || is_by_clock)
+            && (select.picks_among_ties || outline.is_volatile || is_by_local_state)
         {
             let outer = self.planning.first_slot..select.first_slot;
             let outer = select.exprs().flat_map(ties::slots_read).filter(|slot| outer.contains(slot)).collect();
             self.unit.chances.insert(Chance {
                 query: Some(select.outline),
                 reads_tables: !outline.tables.is_empty(),
-                is_by_clock,
+                is_by_local_state,
                 outer,
             });
         }
-        self.note_order_by_clock(select);
         stack::with_stack(|| self.plan_with_semi_joins(select, wanted))?;
         postpone_volatile_outputs(select);
         Ok(())
-    }
-
-    pub fn note_clock_in_arguments(&mut self, arguments: &[Expr]) {
-        let is_given = |slot| slot >= self.planning.first_slot && self.column_at(slot).is_none();
-        let uses = ClockUse::of(arguments.iter(), None, is_given);
-        self.unit.passes_clock |= uses == ClockUse::Yes;
-        self.unit.passes_computed_column |= uses == ClockUse::IfStatementDoes;
-    }
-
-    fn note_order_by_clock(&mut self, select: &Select) {
-        let keys = select.sort.iter().map(|key| &select.outputs[key.index]);
-        let is_given = |slot| slot < select.first_slot && self.column_at(slot).is_none();
-        let counts = select.limit.iter().chain(&select.offset);
-        let uses = ClockUse::of(keys.chain(counts), Some(select), is_given);
-        if let Some(outline) =
-            self.outlines.get(select.outline).filter(|it| uses != ClockUse::No && !it.tables.is_empty())
-        {
-            self.unit.clock_orders.insert(ClockOrder { query: select.outline, tables: outline.tables.clone(), uses });
-        }
     }
 
     fn plan_as_written(&mut self, select: &mut Select, wanted: f64) -> Result {

@@ -3,8 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidemark_value::Volatility;
-
 use crate::compile::terms::terms_of;
 use crate::plan::{Comparison, Expr, Part, Select, Slot, Source, Sources, Unit, WindowCall, WindowFunction};
 use crate::syntax::tree::FrameUnit;
@@ -24,9 +22,9 @@ pub fn picks_among_ties(query: &Select) -> bool {
         })
 }
 
-/// Whether it picks, numbers or collects its rows in an order that may go by the clock or a setting.
+/// Whether it picks, numbers or collects its rows in an order that may go by a setting, or by anything else that is its site's own.
 /// The slots below `first_slot` hold parameters.
-pub fn picks_by_clock(query: &Select, unit: &Unit, first_slot: Slot) -> bool {
+pub fn picks_by_local_state(query: &Select, unit: &Unit, first_slot: Slot) -> bool {
     let Source::Unplanned(sources) = &query.source else { return false };
     let order = query.sort.iter().map(|key| key.index).chain(query.distinct_on.iter().copied());
     let windows = query.expansion.iter().flat_map(|it| &it.windows);
@@ -39,11 +37,10 @@ pub fn picks_by_clock(query: &Select, unit: &Unit, first_slot: Slot) -> bool {
     keys.any(|key| may_be_local(key, query, sources, hidden))
 }
 
-/// If another query may hide a use of the clock, `hidden` is the first slot in which it could put that.
+/// If another query may hide such a value, `hidden` is the first slot in which it could put that.
 fn may_be_local(value: &Expr, query: &Select, sources: &Sources, hidden: Option<Slot>) -> bool {
     let is_local = |value| may_be_local(value, query, sources, hidden);
     value.has_part(&|part| match part {
-        Expr::Builtin(it) => it.function.volatility == Volatility::Stable,
         Expr::Slot(slot) => {
             let grouping = query.grouping.iter();
             let mut tables = sources.list.iter().filter(|it| matches!(it.part, Part::Source(Source::Table(_))));
