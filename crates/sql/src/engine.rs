@@ -273,6 +273,7 @@ impl Engine {
             unit.assumes.add(routine.unit.assumes);
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
+            unit.hidden_version = unit.hidden_version.take().or_else(|| routine.unit.hidden_version.clone());
             unit.reads_clock |= routine.unit.reads_clock;
             unit.reads_settings |= routine.unit.reads_settings;
             unit.reads_feed_or_draw |= routine.unit.reads_feed_or_draw;
@@ -313,6 +314,7 @@ impl Engine {
             guarded: unit.guarded,
             chances: unit.chances,
             reads_clock: unit.reads_clock,
+            hidden_version: unit.hidden_version,
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,
             wear: unit.wear,

@@ -109,9 +109,24 @@ pub struct Table {
     /// position, which is read as that of the entry.
     #[n(37)]
     pub key_added_at: Option<tidemark_base::Position>,
+    /// Set while it [takes given ids](Self::takes_given_ids), if their end need not raise its versions.
+    #[n(38)]
+    pub given_ids: Option<GivenIds>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
+}
+
+/// Why no `_version` that a client has can be that of another row with the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum GivenIds {
+    /// It has never shown one.
+    #[n(0)]
+    FromTheStart,
+    /// The ids are those of a backup or a dump, and go to the rows that had them.
+    #[n(1)]
+    Restored,
 }
 
 /// The part of a table that a comment is on. Names are without their schema.
@@ -227,6 +242,7 @@ impl Table {
             history_start: None,
             took_place_at: None,
             key_added_at: None,
+            given_ids: None,
             follows_other_feed: false,
         }
     }
@@ -234,6 +250,16 @@ impl Table {
     /// A number that it keeps for life.
     pub fn oid_serial(&self) -> u32 {
         self.first_serial.unwrap_or(self.id.serial)
+    }
+
+    /// Whether an id that one owner has deleted can be given to another's row, at a site that does not know what version it had.
+    pub fn takes_given_ids(&self) -> bool {
+        self.accepts_ids && self.has_owner_outside_key()
+    }
+
+    /// Whether `_version` is refused, since two rows of one id may have had the same.
+    pub fn hides_versions(&self) -> bool {
+        self.takes_given_ids() && self.given_ids != Some(GivenIds::Restored)
     }
 
     /// What is added to the stored version of the row with `key` to make its `_version`.

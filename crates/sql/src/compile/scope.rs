@@ -235,6 +235,9 @@ impl Compiler<'_> {
         let stored = relation.stored(path.column);
         // `_version` moves when its table gains a column.
         let is_version = relation.table.as_ref().is_some_and(|table| path.column == table.columns.len());
+        if let Some(table) = relation.table.as_ref().filter(|table| is_version && table.hides_versions()) {
+            self.unit.hidden_version = Some(table.name.clone());
+        }
         self.refer_to(slot);
         self.bind(|| {
             Binding::Column(if is_version { ColumnPath { column: usize::MAX, ..path } } else { path }, typed.of)

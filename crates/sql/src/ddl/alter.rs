@@ -3,6 +3,7 @@
 //! Each action reads the table from the catalog and writes it back, so it sees the ones before. Most change only the
 //! definition. A new constraint needs a [`super::proof`], and a few changes need a [`super::rewrite`].
 
+use tidemark_base::Lineage;
 use std::sync::Arc;
 
 use tidemark_base::Fragment;
@@ -14,7 +15,7 @@ use super::proof::{self, Rule};
 use super::table::{is_null, name_checks, primary_key, second_primary_key};
 use super::texts::{self, Watch};
 use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, unique};
-use crate::catalog::{Catalog, Check, PUBLIC, Table, own_name, search_path};
+use crate::catalog::{Catalog, Check, GivenIds, PUBLIC, Table, own_name, search_path};
 use crate::compile::{Binding, Setting, check_table, meaning};
 use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::{note_copied, note_retyped, require_no_deferred_checks};
@@ -86,6 +87,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
         }
     }
     texts::require_lasting_in_table(name, Some(&kept_texts(&before, &alterations)), catalog)?;
+    settle_versions(&before, catalog)?;
     let table = catalog.named_table(name)?;
     // A backup's ids were drawn, and its sequences go on after them.
     if !before.has_owner_outside_key() || before.accepts_ids && !catalog.is_restoring {
@@ -326,6 +328,23 @@ fn validate(table: &Table, name: &str, statement: &mut Statement, catalog: &mut 
     catalog.change_table(&table.name, |table| {
         table.checks.iter_mut().filter(|check| check.name == name).for_each(|check| check.is_not_valid = false);
     })
+}
+
+/// Once a table no longer takes given ids, its versions show again. They must then be above all that it showed before.
+fn settle_versions(before: &Table, catalog: &mut Catalog) -> Result {
+    let takes_ids = catalog.named_table(&before.name)?.takes_given_ids();
+    if takes_ids == before.takes_given_ids() {
+        return Ok(());
+    }
+    let given_ids = match takes_ids {
+        true if before.is_new() => Some(GivenIds::FromTheStart),
+        true if catalog.is_restoring => Some(GivenIds::Restored),
+        _ => None,
+    };
+    // No site knows the highest version at all owners. None is more than a step above the highest floor.
+    let step = Lineage::VERSION_STEP + 2 * catalog.access.placement().highest_version_floor();
+    let rise = if takes_ids || before.given_ids.is_some() { 0 } else { step };
+    catalog.change_table(&before.name, |table| (table.given_ids, table.version_base) = (given_ids, table.version_base + rise))
 }
 
 fn set_options(mut table: Table, options: &TableOptions, statement: &mut Statement, catalog: &mut Catalog) -> Result {

@@ -36,6 +36,7 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     };
     table.id = TableId { layout: ownership.layout(&table, catalog), ..table.id };
     table.accepts_ids = written.options.accepts_ids.unwrap_or_default();
+    table.given_ids = table.accepts_ids.then_some(crate::catalog::GivenIds::FromTheStart);
     table.has_wide_rows = written.options.has_wide_rows.unwrap_or_default();
     table.await_restore(written.options.awaits_restore, catalog.access.format());
     (table.version_base, table.rows_since) = (written.options.version_base, Some(statement.context.now.0));

@@ -62,6 +62,8 @@ pub struct Plan {
     pub reads_feed_or_draw: bool,
     /// This covers its functions too.
     pub reads_clock: bool,
+    /// See [`Unit::hidden_version`]. So does this.
+    pub hidden_version: Option<String>,
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
@@ -171,6 +173,8 @@ pub struct Unit {
     pub chances: BTreeSet<Chance>,
     pub reads_feed_or_draw: bool,
     pub reads_clock: bool,
+    /// A table whose `_version` it uses, although that [is refused](crate::catalog::Table::hides_versions).
+    pub hidden_version: Option<String>,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     /// Whether it cancels statements or ends connections.

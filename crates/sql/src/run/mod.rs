@@ -195,6 +195,10 @@ pub fn run(
         grantee.check(plan.all_requirements())?;
         (machine.grantee, machine.is_guarding) = (Some(grantee), grantee.check(&plan.guarded).is_err());
     }
+    if let Some(table) = &plan.hidden_version {
+        let hint = "An id that passes to another owner could have an old version again. Turn the option off once the rows are loaded.";
+        return Err(crate::error::unsupported(format!("_version of {table} while it has tidemark.accepts_ids"), hint).into());
+    }
     if machine.context.session.settings.is_some() {
         machine.enter_scope()?;
     }
@@ -298,6 +302,7 @@ fn bare_plan(frame_slots: usize) -> Plan {
         guarded: Default::default(),
         chances: Default::default(),
         reads_clock: false,
+        hidden_version: None,
         reads_feed_or_draw: false,
         guesses: Default::default(),
         wear: vec![],

@@ -187,7 +187,9 @@ impl Import {
         let (mut home, mut given_ids) = (Writer::new(self.endpoints.direct(&self.home)?, 0), Vec::new());
         for (table, _) in self.statements.iter().filter_map(rows_in).filter(|(_, count)| *count > 0) {
             if self.id_column(&mut home, table)?.is_some() {
-                self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = on)"))?;
+                // As a restore's, so that the rows' versions start at 1.
+                let accept = format!("SET LOCAL tidemark.restoring = on; ALTER TABLE {table} SET (tidemark.accepts_ids = on)");
+                self.once(progress, &accept)?;
                 given_ids.push(table);
             }
         }
