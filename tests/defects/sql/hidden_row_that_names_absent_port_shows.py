@@ -7,9 +7,10 @@ Right outcome: no error quotes the hidden value, and no outcome depends on it.
 """
 
 import psycopg2
+from _takeover import patiently
 from defaults import attempt, cluster, connect, sql, verdict
 
-with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n") as (_, sites):
+with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n[report_copies.reported]\nB = ["A"]\n') as (_, sites):
     sql(
         a := connect(sites["A"]),
         """CREATE TABLE calls (port text, voyage int, destination text, ref text, PRIMARY KEY (port, voyage));
@@ -30,4 +31,17 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n") as (_, sites):
         said = str(sql(clerk, query("ref::int = 17 AND voyage + 0 = 7")))
     except psycopg2.Error as error:
         said = str(error).splitlines()[0]
-verdict(guesses[0] != guesses[1] or "SECRET" in said, f"a right and a wrong guess get {guesses}, and a cast gets: {said}")
+    # A report copy is held, but refused to a transaction that writes.
+    sql(
+        a,
+        """CREATE TABLE reported (port text PRIMARY KEY); CREATE TABLE notes (n int); GRANT INSERT ON notes TO clerk;
+        CREATE VIEW clear AS SELECT * FROM calls c WHERE NOT EXISTS (SELECT FROM reported x WHERE x.port = c.destination);
+        GRANT SELECT ON clear TO clerk""",
+    )
+    patiently(sites["B"], "INSERT INTO reported VALUES ('B')")
+    patiently(sites["A"], "SET tidemark.max_lag = 0; TABLE reported")
+    assert (shown := attempt(clerk, "SELECT voyage FROM clear WHERE port = 'A'")) == [(7,)], shown
+    write = "INSERT INTO notes SELECT voyage FROM clear WHERE port = 'A' AND voyage = {}".format
+    in_writes = [attempt(clerk, write(it)) for it in (8, 9)]
+is_wrong = guesses[0] != guesses[1] or in_writes[0] != in_writes[1] or "SECRET" in said
+verdict(is_wrong, f"a right and a wrong guess get {guesses}, in a write {in_writes}, and a cast gets: {said}")

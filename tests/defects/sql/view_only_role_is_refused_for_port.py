@@ -3,7 +3,7 @@
 Class: promise
 Promise: docs/scope.md: `x.port = c.destination` names "the destinations of the rows of `c` that pass their own conditions".
 Cause: journal/bugs/view_only_role_is_refused_for_port.md.
-Right outcome: B's closure, as for the same condition written with an operator.
+Right outcome: B's closure, as a role gets that may read the view's tables.
 """
 
 from defaults import attempt, cluster, connect, sql, verdict
@@ -25,8 +25,6 @@ with cluster(CLUSTER) as (_, sites):
     sql(connect(sites["B"]), "INSERT INTO closures VALUES ('B', 1)")
     clerk = connect(sites["A"], user="clerk", password="only-the-view")
     assert attempt(clerk, "SELECT teu FROM calls WHERE port = 'A'") == "42501"
-    control, seen = (
-        attempt(clerk, f"SELECT berth FROM affected WHERE port = 'A' AND {it}") for it in ("teu > 10", "is_large(teu)")
-    )
+    control, seen = (attempt(it, "SELECT berth FROM affected WHERE port = 'A' AND is_large(teu)") for it in (a, clerk))
 assert control == [(1,)], control
 verdict(seen != control, f"with the function: {seen}")

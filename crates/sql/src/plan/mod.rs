@@ -24,7 +24,7 @@ pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input, Kept,
     LateOutputs, Locks, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
-pub use reach::{KeyTest, Match, Reach, RowTest, Test};
+pub use reach::{Hiding, KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use table_uses::TableUses;

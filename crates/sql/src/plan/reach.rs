@@ -68,9 +68,17 @@ pub struct RowTest {
     /// Where `test` expects their columns.
     pub slots: Vec<Slot>,
     pub test: Test,
-    /// Set if a view may hide some of these rows, so that no error may be told. This test then takes over, in which a condition that
-    /// fails is taken to hold. If the row is not hidden, the statement meets the error itself.
-    pub on_error: Option<Test>,
+    /// Set if a view may hide some of these rows.
+    pub hiding: Option<Hiding>,
+}
+
+#[derive(Clone)]
+pub struct Hiding {
+    /// Whether the role may read the view's tables. If not, the rows are not tried at all: a refusal that went by them would tell of them.
+    pub is_permitted: Expr,
+    /// It takes over after an error, and in it a condition that fails is taken to hold. If the row is not hidden, the statement
+    /// meets the error itself.
+    pub on_error: Test,
 }
 
 impl Test {

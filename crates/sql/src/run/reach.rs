@@ -229,12 +229,29 @@ impl Machine<'_> {
                 }
                 keep(candidates, |owner| outcome_in(&passed, owner));
             }
-            Test::ForSomeRow(rows) if let Some(on_error) = &rows.on_error => {
-                if Error::apart(self.judge_by_rows(rows, reach, candidates, &mut None))?.is_err() {
-                    self.sift(on_error, reach, candidates, &mut None)?;
+            Test::ForSomeRow(rows) if let Some(hiding) = &rows.hiding => {
+                if !self.is_true(&hiding.is_permitted)? {
+                    self.judge_without_rows(test, reach, candidates)?;
+                } else if Error::apart(self.judge_by_rows(rows, reach, candidates, &mut None))?.is_err() {
+                    self.sift(&hiding.on_error, reach, candidates, &mut None)?;
                 }
             }
             Test::ForSomeRow(rows) => self.judge_by_rows(rows, reach, candidates, failure)?,
+        }
+        Ok(())
+    }
+
+    /// Any owner may be named. A transaction that writes is refused a report copy only once it has read that, so each is read now.
+    fn judge_without_rows(&mut self, test: &Test, reach: &Reach, candidates: &mut Candidates) -> Result {
+        if !test.may_name() {
+            return Ok(());
+        }
+        keep(candidates, |_| Match::Possible);
+        for &(owner, _) in candidates.iter() {
+            let fragment = Fragment { table: reach.table.id, owner };
+            if self.access.placement().holding(self.access.site(), fragment).is_some_and(|it| it.mode == Mode::Report) {
+                self.access.get(&fragment.span().start).map_err(|stop| refusal(stop, false))?;
+            }
         }
         Ok(())
     }

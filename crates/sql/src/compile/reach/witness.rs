@@ -11,7 +11,7 @@ use crate::compile::Compiler;
 use crate::compile::planner::{may_call_again, never_fails};
 use crate::compile::terms::conjunction;
 use crate::error::Result;
-use crate::plan::{Choice, Expr, Joined, Part, RowTest, Select, Slot, Source, Sources, Test};
+use crate::plan::{Choice, Expr, Hiding, Joined, Part, RowTest, Select, Slot, Source, Sources, Test};
 
 const WITNESSES_MAX: usize = 16;
 
@@ -72,8 +72,7 @@ impl Derivation<'_, '_> {
         self.sees_hidden_rows = true;
         let term = self.condition(term);
         self.sees_hidden_rows = false;
-        let is_permitted = Expr::Permitted(compiler.unit.waived.iter().cloned().collect());
-        Some(Expr::Case(vec![is_permitted, term?, Expr::Constant(true.into())]))
+        Some(Expr::Case(vec![may_read_tables(compiler), term?, Expr::Constant(true.into())]))
     }
 
     fn condition(&mut self, term: &Expr) -> Option<Expr> {
@@ -135,7 +134,7 @@ impl Derivation<'_, '_> {
                 // Those conditions may tell equal values apart.
                 second.rows.distinct = false;
             }
-            first.on_error = Some(second);
+            first.hiding = Some(Hiding { is_permitted: may_read_tables(compiler), on_error: second });
         }
         Ok(first)
     }
@@ -162,8 +161,13 @@ impl Derivation<'_, '_> {
             stops_early: false,
             ..Select::all_of(Source::Join(inputs), 0..0)
         };
-        Ok(Test::ForSomeRow(Box::new(RowTest { rows, slots: Vec::from_iter(slots), test, on_error: None })))
+        Ok(Test::ForSomeRow(Box::new(RowTest { rows, slots: Vec::from_iter(slots), test, hiding: None })))
     }
+}
+
+/// Whether the role could read the tables behind the statement's views.
+fn may_read_tables(compiler: &Compiler) -> Expr {
+    Expr::Permitted(compiler.unit.waived.iter().cloned().collect())
 }
 
 fn add_slots_read(test: &Test, slots: &mut BTreeSet<Slot>) {
