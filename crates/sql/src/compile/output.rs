@@ -33,7 +33,12 @@ impl Compiler<'_> {
                 tree::Item::All(Some(record))
                     if self.find_relation(record).is_none() && self.is_record(&Name::bare(record)) =>
                 {
-                    outputs.extend(self.field_names(record)?.into_iter().map(|name| {
+                    let fields = self.field_names(record)?;
+                    if self.record_slot(&Name::bare(record)).is_some() {
+                        let error = fail(sqlstate::WRONG_OBJECT_TYPE, "record type has not been registered");
+                        return Err(error.with_hint("Name its fields, or declare it with a table's row type.").into());
+                    }
+                    outputs.extend(fields.into_iter().map(|name| {
                         let field = Name { qualifier: Some(record.clone()), name: name.clone() };
                         Output { name, item: Item::Written(Written::Name(field)) }
                     }));

@@ -101,7 +101,9 @@ impl Compiler<'_> {
         if let Some((index, Some(field))) = self.find_variable(name)
             && let Kind::Record { slot, shapes, current: Some(current) } = &self.variables[index].kind
         {
-            let has_field = |&shape: &usize| shapes[shape].iter().any(|place| place.column.name == field);
+            // PostgreSQL checks the type even of a field that it does not read.
+            let type_in = |shape: usize| shapes[shape].iter().find(|it| it.column.name == field).map(|it| it.column.of);
+            let has_field = |&shape: &usize| type_in(shape) == type_in(*current);
             let others = (0..shapes.len()).rev().take(OTHER_SHAPES_MAX).filter(|it| it != current).filter(has_field);
             let named = (*slot, Vec::from_iter([*current].into_iter().chain(others)));
             if !self.named_records.contains(&named) {

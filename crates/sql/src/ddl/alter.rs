@@ -25,7 +25,7 @@ use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDef
 pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
     require_no_deferred_checks(name, catalog.access)?;
     let before = catalog.named_table(name)?;
-    statement.require_no_cursor(&before, "alter")?;
+    statement.require_no_cursor(&before, "alter", catalog)?;
     // At its home a table behaves as in PostgreSQL, so no write may come after the change and still use the older defaults and rules.
     if before.home.is_some() && !alterations.iter().all(|it| matches!(it, Alteration::AddColumn { .. })) {
         super::proof::hold_if_here(&before, catalog)?;
@@ -71,6 +71,9 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
                 excuse(*if_exists, missing_constraint(&table, name), statement.notices)?;
             }
             Alteration::DropConstraint { name: constraint, cascade, .. } => {
+                if let Some(key) = table.foreign_keys.iter().find(|key| key.name == *constraint) {
+                    statement.require_no_cursor(&*catalog.named_table(&key.parent)?, "drop a reference to", catalog)?;
+                }
                 let views = Watch::of_views(name, catalog)?;
                 drop_constraint(table.clone(), constraint, statement, catalog)?;
                 dependents::settle(&table, None, &views, *cascade, catalog, statement.notices)?;

@@ -21,7 +21,7 @@ pub fn create(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
-    statement.require_no_cursor(&table, "index")?;
+    statement.require_no_cursor(&table, "index", catalog)?;
     let name = name(&table, written, catalog)?;
     if written.kind == IndexKind::Plain {
         add_written(&mut table, written, catalog)?;

@@ -166,6 +166,16 @@ fn set_text_key_rule(
     Ok(catalog.set_text_key_rule(role.unwrap_or_default(), value)?)
 }
 
+enum Known {
+    ByName,
+    BySerial,
+}
+
+fn in_use(table: &Table, verb: &str) -> SqlError {
+    let message = format!("cannot {verb} table \"{}\" while a cursor of this session reads it", table.name);
+    fail(sqlstate::OBJECT_IN_USE, message).with_hint("Close the cursor first.")
+}
+
 impl Statement<'_> {
     /// Runs a statement on rows, under the session's search path. No scope narrows it.
     fn query(&mut self, text: &str, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
@@ -178,18 +188,37 @@ impl Statement<'_> {
         Ok(answer?.rows)
     }
 
-    fn require_no_cursor(&self, table: &Table, verb: &str) -> Result {
-        let (session, name) = (&self.context.session, &table.name);
-        // A table that this transaction has made may have had another serial in the run that described the cursor.
-        let is_it = |(read, serial): &(String, u32)| *serial == table.oid_serial() && (read == name || !table.is_new());
-        // Such a table may also have taken over a name, which is all that is known of a portal's.
-        let goes_by_name =
-            session.cursor_tables.iter().all(|(read, _)| read != name) && (verb == "truncate" || !table.is_new());
-        if session.cursor_tables.iter().any(is_it) || goes_by_name && session.tables_in_use.contains(name) {
-            let message = format!("cannot {verb} table \"{name}\" while a cursor of this session reads it");
-            return Err(fail(sqlstate::OBJECT_IN_USE, message).with_hint("Close the cursor first.").into());
+    /// Whether an open cursor or portal reads `table`, and if so whether it is known only by its name.
+    ///
+    /// A portal's tables are, since its statement may have been prepared when those names were other tables'. So is a table that
+    /// this transaction has made, since it may have had another serial in the run that described the cursor.
+    fn cursor_on(&self, table: &Table, catalog: &mut Catalog) -> Result<Option<Known>> {
+        let session = &self.context.session;
+        if !table.is_new() && session.cursor_tables.iter().any(|(_, serial)| *serial == table.oid_serial()) {
+            let has_portal = session.tables_in_use.contains(&table.name)
+                && session.cursor_tables.iter().all(|(name, _)| *name != table.name);
+            return Ok(Some(if has_portal { Known::ByName } else { Known::BySerial }));
         }
-        Ok(())
+        if !session.tables_in_use.contains(&table.name) {
+            return Ok(None);
+        }
+        // The name may be that of an older table, which has been renamed since.
+        let older = Vec::from_iter(catalog.tables()?.iter().filter(|it| !it.is_new()).map(|it| it.oid_serial()));
+        let mut named = session.cursor_tables.iter().filter(|(name, _)| *name == table.name).peekable();
+        let is_anothers = named.peek().is_some() && named.all(|(_, serial)| older.contains(serial));
+        Ok((!is_anothers).then_some(Known::ByName))
+    }
+
+    fn require_no_cursor(&self, table: &Table, verb: &str, catalog: &mut Catalog) -> Result {
+        self.cursor_on(table, catalog)?.map_or(Ok(()), |_| Err(in_use(table, verb).into()))
+    }
+
+    /// PostgreSQL renames a table under any cursor. Here one that goes by name would lose track of it.
+    fn require_no_cursor_by_name(&self, table: &Table, catalog: &mut Catalog) -> Result {
+        match self.cursor_on(table, catalog)? {
+            Some(Known::ByName) => Err(in_use(table, "rename").into()),
+            _ => Ok(()),
+        }
     }
 
     /// A dump turns this off, since its functions come before their tables.
@@ -226,12 +255,13 @@ fn drop_relations(
         });
         let Some(name) = found? else { continue };
         if let Some(table) = catalog.table(&name)? {
-            statement.require_no_cursor(&table, "drop")?;
+            statement.require_no_cursor(&table, "drop", catalog)?;
             removal.tables.push(table);
         }
         removal.sequences.extend(catalog.sequence(&name)?);
         removal.views.extend(catalog.view(&name)?.map(|view| view.name));
         if let Some(table) = catalog.indexed_table(&name)? {
+            statement.require_no_cursor(&table, "drop an index of", catalog)?;
             index::drop((*table).clone(), &name, catalog)?;
             // A view can rest on a primary key, but on no index that can be dropped by itself.
             dependents::settle(&table, None, &texts::Watch(vec![]), cascade, catalog, statement.notices)?;
@@ -273,7 +303,11 @@ fn rename(
     }
     let found = if located.is_some() { located } else { existing(kind, name, if_exists, statement, catalog)? };
     let Some(old) = found else { return Ok(tag) };
-    match (renaming, catalog.table(&old)?) {
+    let table = catalog.table(&old)?;
+    if let (Renaming::To(_) | Renaming::ToSchema(_), Some(table)) = (renaming, &table) {
+        statement.require_no_cursor_by_name(table, catalog)?;
+    }
+    match (renaming, table) {
         (Renaming::To(new), _) => rename::relation(&old, &name_beside(&old, new), catalog)?,
         (Renaming::ToSchema(schema), _) if catalog.indexed_table(&old)?.is_none() => {
             let new = full_name(&catalog.existing_schema(schema)?.name, own_name(&old));

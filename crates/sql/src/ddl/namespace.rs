@@ -37,6 +37,7 @@ pub fn drop(name: &str, if_exists: bool, cascade: bool, statement: &mut Statemen
     if !cascade && !contents.is_empty() {
         return Err(objects_depend(&[format!("schema {name} is not empty")]).into());
     }
+    contents.tables.iter().try_for_each(|table| statement.require_no_cursor(table, "drop", catalog))?;
     contents.carry_out(true, catalog, statement.notices)?;
     Ok(catalog.remove_schema(name)?)
 }

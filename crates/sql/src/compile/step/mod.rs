@@ -127,7 +127,10 @@ impl<'body, 'run> Body<'body, 'run> {
             return self.or_null_if_unset(value, |body, value| match (body.compiler.record_slot(name), value) {
                 // Its fields keep their places, since this step may be in a branch that is not taken.
                 (Some(slot), Written::Null) => Ok(Step::Assign(plain_target(slot), Expr::NULL)),
-                _ => body.assign_row(value, |it, columns| it.row_places(std::slice::from_ref(name), columns)),
+                (slot, _) => {
+                    let step = body.assign_row(value, |it, columns| it.row_places(std::slice::from_ref(name), columns))?;
+                    Ok(if slot.is_some() { body.unless_row_may_be_unset(value, step)? } else { step })
+                }
             });
         }
         let place = self.compiler.assignable(name)?;
@@ -161,6 +164,20 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(Step::If { arms, otherwise: vec![self.lazy_step(|body| assign(body, value))?] })
     }
 
+    /// In PostgreSQL a record that is given a row variable which was never assigned has no fields. Here such a variable looks like
+    /// one that was given NULLs.
+    fn unless_row_may_be_unset(&mut self, value: &Written, step: Step) -> Result<Step> {
+        let Written::Name(name) = value else { return Ok(step) };
+        if !self.compiler.is_record(name) || self.compiler.record_slot(name).is_some() {
+            return Ok(step);
+        }
+        let is_null = |field: super::Typed| Expr::Same(Box::new([field.expr, Expr::NULL]));
+        let are_all_null = Expr::And(self.compiler.record_or_null(&name.name)?.into_iter().map(is_null).collect());
+        let what = "giving a record a row variable whose fields are all NULL";
+        let refusal = crate::error::unsupported(what, "Declare both with the same row type.");
+        Ok(Step::If { arms: vec![(are_all_null, vec![Step::Fail(refusal)])], otherwise: vec![step] })
+    }
+
     /// Assigns a record, a `ROW(...)` or NULL to the places that `places` gives for its columns.
     fn assign_row(
         &mut self,
@@ -168,7 +185,13 @@ impl<'body, 'run> Body<'body, 'run> {
         places: impl FnOnce(&mut Compiler, &[Column]) -> Checked<RowPlaces>,
     ) -> Result<Step> {
         let items = match value {
-            Written::Name(name) if self.compiler.is_record(name) => vec![Item::All(Some(name.name.clone()))],
+            Written::Name(name) if self.compiler.is_record(name) => {
+                let item = |field: String| Item::One {
+                    expr: Written::Name(Name { qualifier: Some(name.name.clone()), name: field.clone() }),
+                    alias: Some(field),
+                };
+                self.compiler.field_names(&name.name)?.into_iter().map(item).collect()
+            }
             Written::Row(fields) => {
                 let item = |(expr, number): (&Written, usize)| Item::One {
                     expr: expr.clone(),
