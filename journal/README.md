@@ -55,7 +55,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Rolling upgrades](rolling-upgrades.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Reading files as people save them](reading-files.md)
-- [A request id travels with its transaction](ids-with-their-transactions.md)
+- [A request id travels with its transaction](ids-with-their-transactions.md), and [requests that JDBC cuts](cut-requests.md)
 - [Too much work, and too many logins](overload.md)
 - [A flight recorder, and the stalls that it showed](flight-recorder.md)
 - [Stopping a node without breaking a request](graceful-stop.md)
@@ -76,6 +76,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Moving a PostgreSQL database in and out](moving.md)
 - [What an ORM needs, at many sites](relations.md), and [an example application that spreads over them](booking-desk.md)
 - [A cursor that names its history](feed-cursors.md)
+- [One time for all parts of `each`](one-time-for-each.md)
 - [A long report must not delay bookings](long-reports.md)
 - [Roles, psql's catalog queries, and the drivers](roles-and-drivers.md)
 

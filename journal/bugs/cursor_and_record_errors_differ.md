@@ -1,8 +1,8 @@
 # Some errors around cursors and records differ from PostgreSQL's
 
-**Open.** For a while it was wrongly called [a limit](../limits-of-the-design.md).
+For a while it was wrongly called [a limit](../limits-of-the-design.md).
 
-**How it shows.** A table that a cursor of the same transaction reads can still be changed through another object, as by DROP INDEX or DROP SCHEMA, or if that transaction has made or rewritten it and then renames it. For a portal, one of those is enough. PostgreSQL 15 says `55006` (P96).
+**How it showed.** A table that a cursor of the same transaction reads can still be changed through another object, as by DROP INDEX or DROP SCHEMA, or if that transaction has made or rewritten it and then renames it. For a portal, one of those is enough. PostgreSQL 15 says `55006` (P96).
 A `FOR` loop that was left early failed on a later row, which [is fixed](loop_fails_on_row_it_never_reaches.md).
 `SELECT r.*` gives the fields of a record, where PostgreSQL says `42809`. A field that is named but not read is not checked for its type, where PostgreSQL says `42883`.
 A record that was given a row variable which had never been assigned has NULL fields, where PostgreSQL says `55000`.
@@ -14,7 +14,9 @@ One with `FOR UPDATE` got `0A000` if its rows had been removed or rewritten.
 
 [Plain ALTER TABLE, DROP TABLE and CREATE INDEX are now refused](schema_changes_under_open_cursor.md). That check [knows a cursor's tables by their ids, and a portal's by name](two_right_statements_are_refused.md).
 
-The other cases have no fix in the code. Refusing the uses of records would only stop code that gives the right rows.
-Fetching every loop in batches would make each keep the old contents of the rows that it changes, which [has already broken sound work](locking_loop_keeps_old_rows.md).
+**Fix.** DROP INDEX, DROP SCHEMA and the drop of a foreign key check the table too. A table that is known only by name may not be renamed, so the name stays true. To refuse all DDL under a cursor would
+have been shorter, but migration tools keep portals open. The three uses of a record are refused: `r.*` as in PostgreSQL, and the others with `0A000`.
 
-**Test.** `tests/defects/sql/cursor_and_record_errors_differ.py`, which is expected to fail, and gives PostgreSQL 15's outcome for each case.
+**Cost.** PostgreSQL allows that rename, a record that is given a row of NULLs, and `r.*` of a record that has a table's row type.
+
+**Test.** `tests/defects/sql/cursor_and_record_errors_differ.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Whether the clock is read or passed is known for a whole statement, and not for each callee and argument.
 
-**Open.** No fix was tried. The wrong rows that came before were worse.
+No fix was tried. The wrong rows that came before were worse.
 
 **Test.** The script of this name.
+
+**Since then** [all parts have one time](../one-time-for-each.md), and these statements run.

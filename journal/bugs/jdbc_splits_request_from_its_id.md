@@ -15,3 +15,5 @@
 **Cost.** A client that pipelines unrelated queries behind a lone SET has those refused too. The refusal takes a second. A longer stall between two of the queries still lets the later one run, as in [the open case](jdbc_batch_outruns_its_id.md).
 
 **Test.** `tests/defects/sessions/jdbc_splits_request_from_its_id.py`.
+
+**Since then** [a lone id ends the connection](../cut-requests.md), and nothing is held back.

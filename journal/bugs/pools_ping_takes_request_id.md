@@ -10,3 +10,5 @@
 
 **Cost.** A client that means to name such a SELECT must send it together with the SET. A pool that hands out another connection, or tests it by reading a table, still
 parts the id from its write. So the advice stays: send the two together, or keep the connection.
+
+**Since then** [no id waits between transactions](../cut-requests.md), so that rule and its tests are gone.

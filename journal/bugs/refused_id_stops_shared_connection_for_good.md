@@ -14,3 +14,5 @@ A client that never pauses is refused for 300 queries or 2 s, whichever is longe
 **Cost.** The end of a request runs without its id if JDBC's simple mode takes over ten seconds to send it.
 
 **Test.** `tests/defects/sessions/refused_id_stops_shared_connection_for_good.py`.
+
+**Since then** [a lone id ends the connection](../cut-requests.md), so those limits and that script are gone.

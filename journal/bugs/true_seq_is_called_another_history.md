@@ -13,3 +13,5 @@ waits until that run is half a second past the statement's start. The snapshot s
 **Cost.** A cut-off node still gives `55T02` for a number that it has not seen. With no rows, a false one could be passed in silence later.
 
 **Test.** `tests/defects/core/true_seq_is_called_another_history.py`.
+
+**Since then** [a `seq` is refused](feed_by_seq_misses_what_takes_no_number.md), so that wait and its script are gone.

@@ -12,3 +12,5 @@
 
 **A fix that was undone.** A statement that was about to be refused judged those ports again, by the reader's functions too, with their notices dropped.
 That [showed a masked value](function_is_shown_value_that_view_masks.md), which is worse than a refusal.
+
+**Since then** [no condition of such a role rules out a port](hidden_row_that_names_absent_port_shows.md) that a hidden row may name.

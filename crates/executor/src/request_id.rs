@@ -22,7 +22,7 @@ use tidemark_base::{
 };
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
-use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, inherited, WRITE_TIME};
+use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, WRITE_TIME, inherited};
 use tidemark_value::{Type, Value};
 
 use crate::executor::ANSWER_BYTES_MAX;

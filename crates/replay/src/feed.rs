@@ -73,7 +73,9 @@ fn read(cluster: &Cluster, node: &Node, table: &str, owner: &str, position: &Pos
         }
         for reply in response.replies {
             let Reply::Row(row) = reply else { continue };
-            let [Some(seq), Some(position), Some(op), Some(key), new_row, Some(next)] = &row[..] else { bail!("it gave {row:?}") };
+            let [Some(seq), Some(position), Some(op), Some(key), new_row, Some(next)] = &row[..] else {
+                bail!("it gave {row:?}")
+            };
             cursor.clone_from(next);
             ensure!(*seq == (feed.len() + 1).to_string(), "change {seq} follows change {}", feed.len());
             ensure!(feed.last().is_none_or(|last| last.position <= *position), "change {seq} is out of order");

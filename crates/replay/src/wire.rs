@@ -74,8 +74,14 @@ impl Connection {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;
-        let mut connection =
-            Self { socket, input: BytesMut::new(), dialect, prepared: HashMap::new(), statements_named: 0, request_id: None };
+        let mut connection = Self {
+            socket,
+            input: BytesMut::new(),
+            dialect,
+            prepared: HashMap::new(),
+            statements_named: 0,
+            request_id: None,
+        };
         connection.log_in(login)?;
         Ok(connection)
     }

@@ -166,7 +166,9 @@ pub fn request_id_used(position: Position) -> SqlError {
 
 pub fn cut_request() -> SqlError {
     SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, "the driver would send only a part of this request under its id")
-        .with_detail("Under autocommit, JDBC cuts a request into transactions if it is long, or in the simple query mode.")
+        .with_detail(
+            "Under autocommit, JDBC cuts a request into transactions if it is long, or in the simple query mode.",
+        )
         .with_hint("Turn autocommit off for this request.")
 }
 

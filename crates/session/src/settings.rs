@@ -10,8 +10,8 @@ use tidemark_core::Freshness;
 use tidemark_sql::setting::{
     ASSIGNED_SCOPE, AT, AWAIT_STANDBY, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known,
     LOG_MIN_DURATION, LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE,
-    TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, WRITE_TIME, changed, check_free,
-    inherited, known, logged_duration, parse_duration, show_duration,
+    TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, WRITE_TIME, changed,
+    check_free, inherited, known, logged_duration, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};

@@ -42,9 +42,7 @@ pub fn write_row(
     }
     let version = match value {
         Some(value) if let Some(version) = brought => access.put_moved(key, value, version)?,
-        Some(value) if table.takes_given_ids() && access.format() >= Format::ELEVEN => {
-            access.put_given(key, value)?
-        }
+        Some(value) if table.takes_given_ids() && access.format() >= Format::ELEVEN => access.put_given(key, value)?,
         Some(value) => access.put(key, value)?,
         None => access.delete(key).map(|()| 0)?,
     };

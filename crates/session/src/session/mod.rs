@@ -200,9 +200,9 @@ impl<H: Host> Session<H> {
         match frame.tag {
             tag::SYNC if self.exchange.is_skipping => {}
             tag::SYNC => {
-self.require_whole_pipeline()?;
-self.answer_or_commit().await?
-}
+                self.require_whole_pipeline()?;
+                self.answer_or_commit().await?
+            }
             tag::FLUSH => self.exchange.wants_flush = true,
             // What a client still sends of a COPY that has failed.
             tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL => {}

@@ -251,9 +251,7 @@ impl Request {
         }
 
         let timeout_ms = self.timeout.unwrap_or_default().as_millis();
-        let settings = format!(
-            "SET tidemark.scope = 'held'; SET statement_timeout = {timeout_ms}"
-        );
+        let settings = format!("SET tidemark.scope = 'held'; SET statement_timeout = {timeout_ms}");
         let exchange = |frames, ends_transaction| Exchange { frames, ends_transaction };
         let mut exchanges = VecDeque::from([exchange(vec![wire::query(&settings)], false)]);
         for (index, step) in steps.iter().enumerate() {

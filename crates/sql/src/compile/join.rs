@@ -91,7 +91,12 @@ impl Compiler<'_> {
             && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);
         let is_made_up = matches!(source, Source::Function { .. } | Source::Values(_));
         if is_made_up && self.volatile_calls > calls.0 && self.references.len() == first_reference {
-            self.unit.chances.insert(Chance { query: None, reads_tables: false, is_by_local_state: false, outer: vec![] });
+            self.unit.chances.insert(Chance {
+                query: None,
+                reads_tables: false,
+                is_by_local_state: false,
+                outer: vec![],
+            });
         }
         let may_run_again = self.scopes.len() > 1 || self.in_named_query;
         let may_be_kept = is_always_the_same && may_run_again && is_worth_keeping(&source);

@@ -3,8 +3,8 @@
 //! Each action reads the table from the catalog and writes it back, so it sees the ones before. Most change only the
 //! definition. A new constraint needs a [`super::proof`], and a few changes need a [`super::rewrite`].
 
-use tidemark_base::Lineage;
 use std::sync::Arc;
+use tidemark_base::Lineage;
 
 use tidemark_base::Fragment;
 
@@ -347,7 +347,9 @@ fn settle_versions(before: &Table, catalog: &mut Catalog) -> Result {
     // No site knows the highest version at all owners. None is more than a step above the highest floor.
     let step = Lineage::VERSION_STEP + 2 * catalog.access.placement().highest_version_floor();
     let rise = if takes_ids || before.given_ids.is_some() { 0 } else { step };
-    catalog.change_table(&before.name, |table| (table.given_ids, table.version_base) = (given_ids, table.version_base + rise))
+    catalog.change_table(&before.name, |table| {
+        (table.given_ids, table.version_base) = (given_ids, table.version_base + rise)
+    })
 }
 
 fn set_options(mut table: Table, options: &TableOptions, statement: &mut Statement, catalog: &mut Catalog) -> Result {

@@ -89,7 +89,8 @@ impl<'run> Machine<'run> {
             return self.check_may_be_later(cursor, &feed);
         }
         let (mut after, mut unproven) = self.resolve(place, &feed)?;
-        let gone = |through_seq: u64| feed.gone(through_seq, &format!("changes up to seq {through_seq} are no longer kept"));
+        let gone =
+            |through_seq: u64| feed.gone(through_seq, &format!("changes up to seq {through_seq} are no longer kept"));
         while left > 0 {
             let stored_after = after.checked_sub(feed.base).ok_or_else(|| gone(feed.base))?;
             // The cursor's own change is read again, to see that it is the same one.

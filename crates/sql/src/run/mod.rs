@@ -197,7 +197,9 @@ pub fn run(
     }
     if let Some(table) = &plan.hidden_version {
         let hint = "An id that passes to another owner could have an old version again. Turn the option off once the rows are loaded.";
-        return Err(crate::error::unsupported(format!("_version of {table} while it has tidemark.accepts_ids"), hint).into());
+        return Err(
+            crate::error::unsupported(format!("_version of {table} while it has tidemark.accepts_ids"), hint).into()
+        );
     }
     if machine.context.session.settings.is_some() {
         machine.enter_scope()?;

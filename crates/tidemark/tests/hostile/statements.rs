@@ -82,7 +82,8 @@ fn computing() -> Vec<(&'static str, String)> {
 
 fn reading() -> Vec<(&'static str, String)> {
     let keys = "ARRAY(SELECT i::text FROM generate_series(1, 2000) i)";
-    let feed = "tidemark.changes('documents', 'A', (SELECT max(cursor) FROM tidemark.changes('documents', 'A', 0, 3)), 1000)";
+    let feed =
+        "tidemark.changes('documents', 'A', (SELECT max(cursor) FROM tidemark.changes('documents', 'A', 0, 3)), 1000)";
     vec![
         ("scan of large rows", "SELECT count(*) FROM documents".into()),
         ("backward scan", "SELECT id FROM documents WHERE port = 'A' AND tag < 0 ORDER BY id DESC".into()),

@@ -45,8 +45,11 @@ fn open_stopped(release: &str) {
     // A consumer goes on from its last change, with no gap.
     for ((owner, _, holder), end) in BOOKINGS.into_iter().zip(ends) {
         let (end, cursor) = end.split_once(',').unwrap();
-        let next =
-            stored.sql(holder, "auditor", &format!("SELECT seq - {end}, op {} ORDER BY 1 LIMIT 2", feed(owner, cursor)));
+        let next = stored.sql(
+            holder,
+            "auditor",
+            &format!("SELECT seq - {end}, op {} ORDER BY 1 LIMIT 2", feed(owner, cursor)),
+        );
         assert_eq!(next, ["[1,update]", "[2,insert]"], "{owner} at {holder}");
     }
 }

@@ -37,9 +37,7 @@ use super::seek_order::{Following, Ordered, wanted_orders};
 use super::terms::conjunction;
 use crate::catalog::Table;
 use crate::error::Result;
-use crate::plan::{
-    Chance, Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use,
-};
+use crate::plan::{Chance, Expr, Input, LateOutputs, Select, Slot, Source, Sources, SubqueryKind, Use};
 use crate::sampling::Oracle;
 use crate::stack;
 

@@ -128,7 +128,8 @@ impl<'body, 'run> Body<'body, 'run> {
                 // Its fields keep their places, since this step may be in a branch that is not taken.
                 (Some(slot), Written::Null) => Ok(Step::Assign(plain_target(slot), Expr::NULL)),
                 (slot, _) => {
-                    let step = body.assign_row(value, |it, columns| it.row_places(std::slice::from_ref(name), columns))?;
+                    let step =
+                        body.assign_row(value, |it, columns| it.row_places(std::slice::from_ref(name), columns))?;
                     Ok(if slot.is_some() { body.unless_row_may_be_unset(value, step)? } else { step })
                 }
             });

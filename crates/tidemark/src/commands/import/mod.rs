@@ -188,7 +188,8 @@ impl Import {
         for (table, _) in self.statements.iter().filter_map(rows_in).filter(|(_, count)| *count > 0) {
             if self.id_column(&mut home, table)?.is_some() {
                 // As a restore's, so that the rows' versions start at 1.
-                let accept = format!("SET LOCAL tidemark.restoring = on; ALTER TABLE {table} SET (tidemark.accepts_ids = on)");
+                let accept =
+                    format!("SET LOCAL tidemark.restoring = on; ALTER TABLE {table} SET (tidemark.accepts_ids = on)");
                 self.once(progress, &accept)?;
                 given_ids.push(table);
             }
