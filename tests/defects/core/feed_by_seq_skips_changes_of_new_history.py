@@ -21,7 +21,9 @@ def insert(site, low, high):
 
 
 def poll(site, cursor):
-    return patiently(site, f"SET tidemark.max_lag = 0; SELECT (key->>'id')::integer FROM tidemark.changes('t', 'A', '{cursor}', 100)")
+    return patiently(
+        site, f"SET tidemark.max_lag = 0; SELECT (key->>'id')::integer FROM tidemark.changes('t', 'A', '{cursor}', 100)"
+    )
 
 
 def missed(site):

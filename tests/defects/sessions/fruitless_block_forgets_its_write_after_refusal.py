@@ -35,7 +35,10 @@ def optional(connection, text):
 
 with cluster("[sites]\nA = 3\n", "--memory", "256") as (folder, sites):
     site = sites["A"]
-    sql(connect(site), "CREATE TABLE seats (k int PRIMARY KEY, free int); CREATE TABLE waiting_list (id serial PRIMARY KEY, seat int); INSERT INTO seats VALUES (0, 0), (1, 0), (2, 0)")
+    sql(
+        connect(site),
+        "CREATE TABLE seats (k int PRIMARY KEY, free int); CREATE TABLE waiting_list (id serial PRIMARY KEY, seat int); INSERT INTO seats VALUES (0, 0), (1, 0), (2, 0)",
+    )
     leading = leader(folder, "A", site["nodes"])
     follower = next(node for node in site["nodes"] if node != leading)
     first = [begin(follower, k) for k in range(4)]
@@ -45,8 +48,20 @@ with cluster("[sites]\nA = 3\n", "--memory", "256") as (folder, sites):
     second = [begin(leading, k) for k in range(3)]
     [sql(connection, "COMMIT") for connection, _ in second]
     during = [optional(connection, steps[1]) for (connection, _), steps in zip(first, STEPS.values(), strict=True)]
-    if [count for _, count in first + second] != [0, 0, 0, 0, 1, 1, 1] or before[1] != "57014" or during[2] not in ("55T01", "55T02"):
-        not_staged(f"the updates changed {[count for _, count in first + second]} rows, and the optional steps got {before} and {during}")
-    seen = {name: "COMMIT" if (answer := attempt(connection, "COMMIT")) == -1 else answer for name, (connection, _) in zip(STEPS, first, strict=True)}
+    if (
+        [count for _, count in first + second] != [0, 0, 0, 0, 1, 1, 1]
+        or before[1] != "57014"
+        or during[2] not in ("55T01", "55T02")
+    ):
+        not_staged(
+            f"the updates changed {[count for _, count in first + second]} rows, and the optional steps got {before} and {during}"
+        )
+    seen = {
+        name: "COMMIT" if (answer := attempt(connection, "COMMIT")) == -1 else answer
+        for name, (connection, _) in zip(STEPS, first, strict=True)
+    }
     seen["control"] in ("55T01", "40003") or not_staged(f"the control got {seen['control']}")
-    verdict("COMMIT" in seen.values(), f"each seat was sold under its id, and the attempts that were told 'sold out' ended with {seen}")
+    verdict(
+        "COMMIT" in seen.values(),
+        f"each seat was sold under its id, and the attempts that were told 'sold out' ended with {seen}",
+    )

@@ -22,7 +22,12 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n") as (_, sites):
     patiently(a, f"CREATE FUNCTION stale() RETURNS void LANGUAGE sql AS $$ {stale} $$")
     patiently(a, "DELETE FROM bookings WHERE port = 'A'")
     patiently(b, f"INSERT INTO bookings (id) VALUES ({key})")
-    uses = stale, "SELECT stale()", "SELECT v FROM versions WHERE port = 'B'", "INSERT INTO bookings DEFAULT VALUES RETURNING _version"
+    uses = (
+        stale,
+        "SELECT stale()",
+        "SELECT v FROM versions WHERE port = 'B'",
+        "INSERT INTO bookings DEFAULT VALUES RETURNING _version",
+    )
     seen = [patiently(b, text) for text in uses]
     seen += [patiently(a, OFF.format("bookings")), patiently(b, stale)]
 

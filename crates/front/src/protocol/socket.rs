@@ -178,8 +178,7 @@ impl Socket {
     }
 
     pub async fn hang_up(&mut self, hangup: Hangup) {
-        let is_id_refused =
-            matches!(&hangup, Hangup::Fatal(error) if error.code == tidemark_value::sqlstate::NO_ACTIVE_SQL_TRANSACTION);
+        let is_id_refused = matches!(&hangup, Hangup::Fatal(error) if error.code == tidemark_value::sqlstate::NO_ACTIVE_SQL_TRANSACTION);
         if let Hangup::Fatal(error) = hangup {
             reply::report(&mut self.output, Severity::Fatal, &error);
             let _ = self.flush(FAREWELL_TIME_MAX).await;
@@ -187,7 +186,8 @@ impl Socket {
         let _ = tokio::time::timeout(FAREWELL_TIME_MAX, self.stream.shutdown()).await;
         // The client may still be sending the rest of its request. If that failed, it would never read why.
         if is_id_refused {
-            let _ = tokio::time::timeout(FAREWELL_TIME_MAX, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await;
+            let _ = tokio::time::timeout(FAREWELL_TIME_MAX, tokio::io::copy(&mut self.stream, &mut tokio::io::sink()))
+                .await;
         }
     }
 
