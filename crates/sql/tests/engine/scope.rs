@@ -1,7 +1,7 @@
 //! What statements mean under each `tidemark.scope`, at a site that lacks some owners' rows.
 
 use tidemark_base::Scope::{self, All, Held, Own};
-use tidemark_sql::setting::WRITE_OWNERS;
+use tidemark_sql::setting::{WRITE_OWNERS, WRITE_TIME};
 
 use crate::database::Database;
 
@@ -279,10 +279,9 @@ fn a_write_is_cut_into_shares_only_if_they_cannot_bear_on_each_other() {
         "INSERT INTO made (port) SELECT port FROM private UNION ALL SELECT here()",
         "INSERT INTO made (port) VALUES (CASE WHEN random() < 0.5 THEN 'SGSIN' ELSE 'NLRTM' END)",
         "INSERT INTO made (port) SELECT p FROM unnest(ARRAY['SGSIN', 'NLRTM']) p ORDER BY random() LIMIT 1",
-        "INSERT INTO made (port) VALUES (CASE WHEN now() > '2020-01-01' THEN 'SGSIN' ELSE 'NLRTM' END)",
         "INSERT INTO made (port) SELECT p FROM unnest(ARRAY['SGSIN', 'NLRTM']) p ORDER BY md5(p || now()) LIMIT 1",
         "INSERT INTO made (port) SELECT owner FROM tidemark.copies",
-        "INSERT INTO made (port) SELECT max(p) FROM unnest(ARRAY['SGSIN', 'NLRTM']) p WHERE md5(p || now()) < '8'",
+        "INSERT INTO made (port) SELECT max(p) FROM unnest(ARRAY['SGSIN', 'NLRTM']) p WHERE md5(p || current_setting('tidemark.site')) < '8'",
         "INSERT INTO made (port) SELECT q FROM current_setting('tidemark.site') p, LATERAL (SELECT p AS q OFFSET 0) s",
         "WITH s AS (SELECT p, random() r FROM unnest(ARRAY['SGSIN']) p) INSERT INTO made (port) SELECT p FROM s WHERE r < 0.5",
         "UPDATE made SET n = r FROM (SELECT port, id, rank() OVER (ORDER BY id) r FROM made) x WHERE (x.port, x.id) = (made.port, made.id)",
@@ -303,7 +302,20 @@ fn a_write_is_cut_into_shares_only_if_they_cannot_bear_on_each_other() {
         "INSERT INTO copied SELECT * FROM private ON CONFLICT (port, id) DO UPDATE SET port = excluded.port",
         "DELETE FROM made a USING made b WHERE a.port = b.port AND a.n = b.n AND a.id > b.id",
     ];
-    let cases = refused.map(|write| (write, "0A000")).into_iter().chain(accepted.map(|write| (write, "")));
+    let by_clock = [
+        "INSERT INTO made (port) VALUES (CASE WHEN now() > '2020-01-01' THEN 'SGSIN' ELSE 'NLRTM' END)",
+        "INSERT INTO made (port) SELECT max(p) FROM unnest(ARRAY['SGSIN', 'NLRTM']) p WHERE md5(p || now()) < '8'",
+    ];
+    // Only with one time for all parts, which an earlier release's leader would ignore.
+    assert_eq!(by_clock.map(|write| under(&mut database, All, write)), ["0A000"; 2]);
+    database.settings.push((WRITE_TIME.to_owned(), "2021-02-03T04:05:06.5Z".to_owned()));
+    let now = "INSERT INTO made (port, n) SELECT port, extract(second FROM now()) FROM private RETURNING n";
+    assert_eq!(under(&mut database, All, now), "6.5");
+    let format = std::mem::replace(&mut database.memory.format, tidemark_base::Format::ELEVEN);
+    assert_eq!(under(&mut database, All, now), "0A000");
+    database.memory.format = format;
+    let accepted = accepted.into_iter().chain(by_clock).map(|write| (write, ""));
+    let cases = refused.map(|write| (write, "0A000")).into_iter().chain(accepted);
     let wrong = Vec::from_iter(cases.filter(|(write, answer)| under(&mut database, All, write) != *answer));
     assert_eq!(wrong, []);
 }
