@@ -6,10 +6,11 @@ use std::io::BufRead;
 use std::ops::Range;
 
 use anyhow::bail;
-use tidemark_harness::Topology;
 
+use super::CannotResume;
 use super::progress::Part;
 use super::records::{Records, shown};
+use super::routes::Routes;
 
 /// Well inside a transaction's limit, and short enough not to hold up a site's other work for long.
 const BATCH_ROWS: usize = 10_000;
@@ -84,24 +85,29 @@ impl Batch {
     }
 }
 
-/// Gives each batch with its site to `take`, until that says false. A group's rows go to its first member.
+/// Gives each batch with its site to `take`, until that says false.
 pub fn cut(
     mut rows: impl Rows,
-    topology: &Topology,
+    routes: &Routes,
     earlier: &[Part],
     mut take: impl FnMut(&str, Batch) -> bool,
 ) -> anyhow::Result<()> {
     let ends_at = |site: &String| {
         BTreeMap::from_iter(earlier.iter().filter(|part| part.site == *site).map(|it| (it.rows.start, it.rows.end)))
     };
-    let mut open: Vec<_> = topology.sites.iter().map(|site| (site, ends_at(site), Batch::default())).collect();
-    let place = |site: &String| topology.sites.iter().position(|known| known == site);
-    let owners = topology.owners();
-    let places: HashMap<_, _> =
-        owners.filter_map(|owner| Some((owner.as_bytes(), place(&topology.writers(owner)[0])?))).collect();
+    let sites = Vec::from_iter(routes.sites());
+    let mut open: Vec<_> = sites.iter().map(|&site| (site, ends_at(site), Batch::default())).collect();
+    let place = |owner: &str, site| sites.binary_search(&site).ok().filter(|_| routes.reaches_writer(owner));
+    let places: HashMap<_, _> = routes.owners().map(|(owner, site)| (owner.as_bytes(), place(owner, site))).collect();
     while let Some(Row { line, owner, data }) = rows.next()? {
         let Some(&place) = places.get(owner) else {
             bail!("line {line}: {} is not a site or a group, so it cannot own the row", shown(owner));
+        };
+        let Some(place) = place else {
+            let owner = shown(owner);
+            bail!(CannotResume(format!(
+                "line {line}: the site to which an earlier run sent {owner} has left that group."
+            )));
         };
         let (site, ends, batch) = &mut open[place];
         // A long row is a batch of its own.

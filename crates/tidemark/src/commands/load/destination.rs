@@ -2,6 +2,7 @@
 
 use anyhow::{Context, bail};
 use tidemark_harness::{Topology, Writer};
+use tidemark_sql::setting::RESTORING;
 use tidemark_sql::{literal, quoted};
 use tidemark_value::Type;
 
@@ -114,15 +115,18 @@ impl Destination {
     pub async fn may_have(
         &self,
         site: &mut Writer,
-        (name, topology): (&str, &Topology),
+        owners: impl Iterator<Item = &String>,
         table: &str,
         rows: u64,
     ) -> anyhow::Result<bool> {
-        let owners = topology.owners().filter(|owner| topology.writers(owner)[0] == name).map(|owner| literal(owner));
-        let owners = Vec::from_iter(owners).join(", ");
+        let owners = Vec::from_iter(owners.map(|owner| literal(owner))).join(", ");
         let filter = self.owner_column.as_ref().map_or(String::new(), |it| format!("WHERE {it} IN ({owners})"));
         let rows = rows.min(COUNTED_ROWS_MAX);
-        let query = format!("SELECT 1 FROM {table} {filter} OFFSET {} LIMIT 1", rows.saturating_sub(1));
+        // The rows may be those of an unfinished restore.
+        let query = format!(
+            "SET LOCAL {RESTORING} = on; SELECT 1 FROM {table} {filter} OFFSET {} LIMIT 1",
+            rows.saturating_sub(1)
+        );
         Ok(rows == 0 || !site.read(&query).await.context("cannot count the rows loaded so far")?.rows.is_empty())
     }
 }

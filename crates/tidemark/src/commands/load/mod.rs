@@ -13,6 +13,7 @@ pub(super) mod ids;
 mod layout;
 mod progress;
 pub(super) mod records;
+mod routes;
 mod sheet;
 mod source;
 
@@ -40,6 +41,7 @@ use self::ids::IdColumn;
 use self::layout::Target;
 pub use self::progress::{Outcome, Part, Progress, digest_of};
 use self::records::Records;
+use self::routes::Routes;
 use self::source::Source;
 use crate::local::FolderArgument;
 use crate::output::{note, say};
@@ -129,6 +131,7 @@ struct Load {
     /// What the progress file knows the job by.
     name: String,
     progress: Arc<Progress>,
+    routes: Routes,
     /// By site, once it has been asked.
     destinations: BTreeMap<String, OnceCell<Destination>>,
     rejected: Mutex<Vec<(u64, Failure)>>,
@@ -215,40 +218,40 @@ pub fn send_file(
     progress: &Arc<Progress>,
 ) -> anyhow::Result<Loaded> {
     let style = ProgressStyle::with_template("loading {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
+    let name = digest_of(job.statement.as_bytes());
+    // `retire` loads by themselves the rows whose heir has been lost since.
+    let is_for_heir = job.allows_deletions && matches!(job.origin, Origin::Backup { .. });
+    let routes = if is_for_heir { Routes::of_today(topology) } else { Routes::resumed(topology, progress, &name)? };
     let load = Arc::new(Load {
-        name: digest_of(job.statement.as_bytes()),
+        name,
         progress: progress.clone(),
-        destinations: topology.sites.iter().map(|site| (site.clone(), OnceCell::new())).collect(),
+        destinations: routes.sites().into_iter().map(|site| (site.clone(), OnceCell::new())).collect(),
+        routes,
         rejected: Mutex::default(),
         bar: ProgressBar::new(job.file.metadata()?.len()).with_style(style),
         must_stop: false.into(),
         job,
     });
     let (runtime, mut earlier) = (Runtime::new()?, progress.parts(&load.name));
-    // `retire` loads by themselves the rows whose heir has been lost since.
-    earlier.retain(|part| {
-        !load.job.allows_deletions
-            || !matches!(load.job.origin, Origin::Backup { .. })
-            || topology.sites.contains(&part.site)
-    });
+    earlier.retain(|part| !is_for_heir || topology.sites.contains(&part.site));
     if earlier.iter().any(Part::may_be_loaded) {
-        load.require_same_file(topology, &earlier)?;
-        runtime.block_on(load.require_same_table(endpoints, topology, &earlier))?;
+        load.require_same_file(&earlier)?;
+        runtime.block_on(load.require_same_table(endpoints, &earlier))?;
     }
 
     let (mut queues, mut tasks) = (BTreeMap::new(), JoinSet::new());
-    for site in &topology.sites {
+    for site in load.routes.sites() {
         let (queue, batches) = mpsc::channel(BATCHES_QUEUED);
         let batches = Arc::new(Mutex::new(batches));
         for node in 0..load.job.connections.into() {
-            let writer = Writer::new(endpoints.direct(site)?, node);
+            let writer = Writer::new(endpoints.direct(load.routes.target(site))?, node);
             tasks.spawn_on(load.clone().send(site.clone(), writer, batches.clone()), runtime.handle());
         }
         queues.insert(site.clone(), queue);
     }
-    let (reader, topology) = (load.clone(), topology.clone());
+    let reader = load.clone();
     // It stops quietly if a site's connections have failed: they will say why.
-    let cut = move || reader.cut(&topology, &earlier, |site, batch| queues[site].blocking_send(batch).is_ok());
+    let cut = move || reader.cut(&earlier, |site, batch| queues[site].blocking_send(batch).is_ok());
     tasks.spawn_blocking_on(move || cut().map(|()| 0), runtime.handle());
     // After a failure the batches under way are seen through, so that the progress file knows their outcomes.
     let loaded = runtime.block_on(async {
@@ -259,7 +262,9 @@ pub fn send_file(
         }
         let rows = loaded?;
         for (site, before) in load.destinations.iter().filter_map(|(site, it)| Some((site, it.get()?))) {
-            let after = Destination::ask(&mut Writer::new(endpoints.direct(site)?, 0), &load.job.table).await?;
+            let after =
+                Destination::ask(&mut Writer::new(endpoints.direct(load.routes.target(site))?, 0), &load.job.table)
+                    .await?;
             let message = || format!("{} was made anew or truncated during the load", load.job.table);
             ensure!(after.identity == before.identity, CannotResume(message()));
         }
@@ -280,25 +285,25 @@ impl Loaded {
 }
 
 impl Load {
-    fn cut(&self, topology: &Topology, earlier: &[Part], take: impl FnMut(&str, Batch) -> bool) -> anyhow::Result<()> {
+    fn cut(&self, earlier: &[Part], take: impl FnMut(&str, Batch) -> bool) -> anyhow::Result<()> {
         let mut file = BufReader::with_capacity(1 << 20, &self.job.file);
         match self.job.origin {
-            Origin::User(ref source) => batches::cut(source.rows(file), topology, earlier, take),
+            Origin::User(ref source) => batches::cut(source.rows(file), &self.routes, earlier, take),
             Origin::Backup { owner_field } => {
                 let rows = CopyRows { records: Records::new(file, usize::MAX), owner: RowOwner::Field(owner_field) };
-                batches::cut(rows, topology, earlier, take)
+                batches::cut(rows, &self.routes, earlier, take)
             }
             Origin::Dump { start, first_line, ref owner } => {
                 file.seek(SeekFrom::Start(start))?;
                 let records = Records::new(file, RECORD_BYTES_MAX).after_line(first_line - 1);
                 let rows = CopyRows { records, owner: owner.clone() };
-                batches::cut(rows, topology, earlier, take)
+                batches::cut(rows, &self.routes, earlier, take)
             }
         }
     }
 
     /// Fails unless all the rows that may have been loaded are in the file as they were, and at the same places.
-    fn require_same_file(&self, topology: &Topology, earlier: &[Part]) -> anyhow::Result<()> {
+    fn require_same_file(&self, earlier: &[Part]) -> anyhow::Result<()> {
         let sent = earlier.iter().filter(|part| part.may_be_loaded());
         let mut unseen: BTreeMap<_, _> = sent.map(|part| ((part.site.clone(), part.rows.start), part)).collect();
         if let Some(part) = unseen.values().find(|part| part.is_forgotten()) {
@@ -316,7 +321,7 @@ impl Load {
             sought.map(drop).context("a load can only resume from a file, and not from a pipe")
         };
         rewind()?;
-        self.cut(topology, earlier, |site, batch| {
+        self.cut(earlier, |site, batch| {
             let (rows, key) = (batch.rows(), (site.to_owned(), batch.rows().start));
             if unseen.get(&key).is_some_and(|it| it.rows == rows && it.digest == digest_of(batch.data_of(&rows))) {
                 unseen.remove(&key);
@@ -334,16 +339,13 @@ impl Load {
     }
 
     /// Fails unless the table is the one that the earlier rows went to, and still seems to have them.
-    async fn require_same_table(
-        &self,
-        endpoints: &Endpoints,
-        topology: &Topology,
-        earlier: &[Part],
-    ) -> anyhow::Result<()> {
+    async fn require_same_table(&self, endpoints: &Endpoints, earlier: &[Part]) -> anyhow::Result<()> {
         let (table, sent) = (&self.job.table, Vec::from_iter(earlier.iter().filter(|part| part.may_be_loaded())));
         for site in BTreeSet::from_iter(sent.iter().map(|part| &part.site)) {
-            let (mut writer, parts) =
-                (Writer::new(endpoints.direct(site)?, 0), sent.iter().filter(|it| it.site == *site));
+            let (mut writer, parts) = (
+                Writer::new(endpoints.direct(self.routes.target(site))?, 0),
+                sent.iter().filter(|it| it.site == *site),
+            );
             let destination = self.destination(site, &mut writer).await?;
             ensure!(
                 parts.clone().all(|part| part.table == destination.identity),
@@ -352,8 +354,9 @@ impl Load {
                 ))
             );
             let rows = parts.filter(|it| it.outcome == Outcome::Loaded).map(|it| it.rows.end - it.rows.start).sum();
+            let owners = self.routes.owners().filter(|it| it.1 == site).map(|it| it.0);
             ensure!(
-                self.job.allows_deletions || destination.may_have(&mut writer, (site, topology), table, rows).await?,
+                self.job.allows_deletions || destination.may_have(&mut writer, owners, table, rows).await?,
                 CannotResume(format!(
                     "an earlier run loaded {rows} rows at {site}, and {table} now has fewer; nothing was sent."
                 ))

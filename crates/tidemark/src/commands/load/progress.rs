@@ -70,6 +70,8 @@ enum Note {
     Tables(BTreeMap<String, String>),
     /// That of the backup when a restore began.
     Age(u64),
+    /// A job, and the site for which it batches each owner's rows.
+    Routes(String, BTreeMap<String, String>),
 }
 
 #[derive(Default)]
@@ -78,6 +80,7 @@ struct Known {
     done: HashSet<String>,
     tables: BTreeMap<String, String>,
     age: u64,
+    routes: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 impl Progress {
@@ -165,6 +168,15 @@ impl Progress {
         self.note(Note::Tables(tables), true)
     }
 
+    pub fn routes(&self, job: &str) -> BTreeMap<String, String> {
+        self.known().routes.get(job).cloned().unwrap_or_default()
+    }
+
+    /// It is durable with the job's first part.
+    pub fn note_routes(&self, job: &str, sites: &BTreeMap<String, String>) -> anyhow::Result<()> {
+        if self.routes(job) == *sites { Ok(()) } else { self.note(Note::Routes(job.into(), sites.clone()), false) }
+    }
+
     /// Notes `age`, unless an earlier run has noted one. Returns the one that holds.
     pub fn keep_age(&self, age: u64) -> anyhow::Result<u64> {
         if self.known().age == 0 && self.known().done.is_empty() {
@@ -249,6 +261,7 @@ impl Known {
             Note::Part(part) => drop(self.parts.insert((part.job.clone(), part.site.clone(), part.rows.start), part)),
             Note::Done(request_id) => drop(self.done.insert(request_id)),
             Note::Age(age) => self.age = age,
+            Note::Routes(job, sites) => drop(self.routes.insert(job, sites)),
             Note::Tables(tables) => self.tables.extend(tables),
         }
     }
