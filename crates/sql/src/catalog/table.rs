@@ -289,7 +289,7 @@ impl Table {
         if !self.awaits_restore {
             return Ok(());
         }
-        let message = format!("table {} cannot be written until its restore has ended", self.name);
+        let message = format!("table {} cannot be used until its restore has ended", self.name);
         Err(fail(sqlstate::COPY_TOO_STALE, message).with_hint(
             "If `tidemark restore` has stopped, run it again. To do without what it has yet to bring back, \
              run ALTER TABLE ... SET (tidemark.awaits_restore = off).",

@@ -140,6 +140,7 @@ impl<'run> Machine<'run> {
         if let Some(grantee) = self.grantee {
             grantee.check([&Requirement::new(Privilege::Select, "table", &table.name, &table.grants)])?;
         }
+        self.require_restored(&table)?;
         Ok(self.owner_named(owner).map(|owner| {
             let (fragment, placement) = (Fragment { table: table.id, owner }, self.access.placement());
             let history = History::of(&table, fragment, placement, self.access.format());

@@ -49,6 +49,7 @@ impl<'run> Machine<'run> {
     #[inline]
     fn plain_scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
         let scan = reading.scan;
+        self.require_restored(&scan.table)?;
         if !self.passes(scan.guard.as_ref())? {
             return Ok(());
         }

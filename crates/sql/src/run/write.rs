@@ -16,6 +16,7 @@ use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Sink};
 
+use crate::catalog::Table;
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::{Action, Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
 use crate::setting::{RESTORING, changed};
@@ -66,9 +67,7 @@ impl<'run> Machine<'run> {
         if let Some(home) = &write.table.home {
             self.require_home(write, home)?;
         }
-        if write.table.awaits_restore && !self.is_restoring() {
-            write.table.require_restored()?;
-        }
+        self.require_restored(&write.table)?;
 
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         self.settle_owners(&write.reaches)?;
@@ -473,6 +472,15 @@ impl<'run> Machine<'run> {
     /// A restore sends its rows by COPY, which reserves memory for each. Any other statement has a client's limits.
     pub fn is_restoring_rows(&self) -> bool {
         matches!(self.plan.action, Action::Copy(_)) && self.is_restoring()
+    }
+
+    /// Only the restore itself may read or write a table that has only some of its rows.
+    #[inline]
+    pub fn require_restored(&self, table: &Table) -> Result {
+        if table.awaits_restore && !self.is_restoring() {
+            table.require_restored()?;
+        }
+        Ok(())
     }
 
     fn is_restoring(&self) -> bool {

@@ -81,9 +81,11 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
     let lacks = |id: &[u8]| Ok(is_wanted(Fragment::of(id)) && merged.store().get(id, Position::MAX)?.is_none());
     tidemark_archive::restore(bucket, choice, &receipts::as_ids(write, lacks))?;
 
+    // A table that awaits its restore is closed at the heir too, and must not keep the others from being loaded.
+    let setting = if matches!(wanted, Wanted::Lost { .. }) { "SET tidemark.restoring = on; " } else { "" };
     for (table, id) in manifest.tables.iter_mut().zip(tables) {
         let mut file = File::create(out.join(&table.file))?;
-        let query = format!("SELECT {} FROM {}", table.columns.join(", "), table.qualified_name());
+        let query = format!("{setting}SELECT {} FROM {}", table.columns.join(", "), table.qualified_name());
         for &owner in &owners {
             each_page(&*merged.store(), Fragment { table: id, owner }.span(), |page| {
                 let (rows, mut text) = (engine.texts(&query, page)?, Vec::new());
