@@ -1,12 +1,12 @@
-# A site on an older copy of its folder saves no more, although it lacks no write (open)
+# A site on an older copy of its folder saved no more, although it lacked no write
 
 **Who found it.** An independent test of the operator's tools. It is the rest of [a blocked retirement](rolled_back_survivor_blocks_lost_ports_backup.md).
 
-**How it shows.** The site serves, and `status` says that its folder "lacks writes which the site has saved". No later position can be restored until `[backup]` has another place.
+**How it showed.** The site served, and `status` said that its folder "lacks writes which the site has saved". No later position could be restored.
 
-**Cause.** `Origin::may_replace` goes by log entries, and an idle site makes those too.
+**Cause.** The saver went by log entries, and an idle site makes those too.
 
-**Why it is open.** The saver could read the later segments, and begin a new chain if they have no commit. But a rehearsal's copy of any idle site passes that test too, and would take the backup over whenever
-the real node restarts. So that was not built.
+**Fix.** It reads the segments after the copying, and begins a new chain if they have no commit. That had been rejected, since a rehearsal's copy of an idle site passes the test too.
+Such a copy is now [told by its place](../saved-writes-are-given-up-only-on-request.md#who-may-save). A folder that does lack writes goes on after `tidemark backup --resume`.
 
-**Test.** `tests/defects/disks/rolled_back_site_saves_no_more.py`, which is expected to fail.
+**Tests.** `tests/defects/disks/rolled_back_site_saves_no_more.py` and `put_back_folder_saves_over_writes_that_it_lacks.py`.

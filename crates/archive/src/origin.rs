@@ -1,25 +1,23 @@
-//! Tells a copy of a data folder from the folder itself, so that a copy whose log has parted from the backup saves nothing over it.
+//! What a data folder knows of itself and of its backup, so that it saves neither in another's place nor into a bare mount point.
 //!
-//! A folder that was moved to another disk is a copy too. So a copy earns the rights of the original over a chain once that has
-//! grown by entries of its own log. It loses them when somebody else begins another chain.
+//! A folder that is no longer the one that it was is a *copy*, until the site's backup has grown by entries that it got since. A copy
+//! at the original's path on its machine has been *put back*. Any other may be a rehearsal's, and only the operator can tell.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding;
 use tidemark_core::LogIndex;
 
-use crate::layout::Chain;
-
-#[derive(Clone)]
 pub struct Origin {
     path: PathBuf,
-    /// For as long as the disk has none.
-    at_start: Note,
+    /// With whether the disk has it.
+    note: Mutex<(Note, bool)>,
 }
 
-#[derive(Clone, Encode, Decode)]
+#[derive(Clone, Default, PartialEq, Encode, Decode)]
 struct Note {
     /// The folder's inode, and its birth in nanoseconds since 1970.
     #[n(0)]
@@ -27,54 +25,85 @@ struct Note {
     /// Where the log ended when it was copied.
     #[n(1)]
     copied_at: Option<LogIndex>,
-    /// The last that has grown by its entries since.
-    #[n(2)]
-    chain: Option<Chain>,
+    /// The machine, and the folder's path on it.
+    #[n(3)]
+    home: Option<(String, String)>,
+    #[cbor(n(4), default)]
+    has_left_home: bool,
+    /// The URL at which the site is known to have saved.
+    #[n(5)]
+    saved_to: Option<String>,
 }
 
 impl Origin {
-    /// Call it at every start. The log ends at `last`.
-    pub fn note(data_dir: &Path, last: LogIndex) -> std::io::Result<Self> {
+    /// Call it at every start. The log ends at `last`, and other nodes reach this one at `host`.
+    pub fn note(data_dir: &Path, host: &str, last: LogIndex) -> std::io::Result<Self> {
         let (folder, path) = (data_dir.metadata()?, data_dir.join("origin"));
         let born = folder.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
         let folder = (folder.ino(), born.unwrap_or_default().as_nanos() as u64);
-        let copied_at = match read(&path) {
-            Some(at_start) if at_start.folder == folder => return Ok(Self { path, at_start }),
-            Some(Note { copied_at: Some(first), chain: None, .. }) => Some(first),
-            noted => noted.map(|_| last),
-        };
-        let at_start = Note { folder, copied_at, chain: None };
-        write(&path, &at_start);
-        Ok(Self { path, at_start })
+        let machine = format!("{host} {}", std::fs::read_to_string("/etc/machine-id").unwrap_or_default().trim());
+        let home = (machine, data_dir.canonicalize()?.to_string_lossy().into_owned());
+        let noted = std::fs::read(&path).ok().and_then(|it| encoding::decode::<Note>(&it).ok());
+        let origin = Self { path, note: Mutex::new((noted.clone().unwrap_or_default(), true)) };
+        origin.change(|note| {
+            // A clone of a whole disk has the same inode.
+            let is_same = note.folder == folder && note.home.as_ref().is_none_or(|it| it.0 == home.0);
+            if noted.is_some() && !is_same {
+                note.copied_at.get_or_insert(last);
+                note.has_left_home |= note.home.as_ref() != Some(&home);
+            }
+            (note.folder, note.home) = (folder, Some(home));
+        });
+        Ok(origin)
     }
 
-    /// `chain` has just grown by entries that this folder's log has.
-    pub(crate) fn adopt(&self, chain: &Chain) {
-        if self.at_start.copied_at.is_some() && self.now().chain.as_ref() != Some(chain) {
-            write(&self.path, &Note { chain: Some(chain.clone()), ..self.at_start });
-        }
+    /// Where the log ended when the folder was copied, for as long as it is a copy.
+    pub(crate) fn copied_at(&self) -> Option<LogIndex> {
+        self.now().copied_at
     }
 
-    /// Whether it may begin another chain in the place of one that ends at the entry `last`, which its log does not have.
-    pub(crate) fn may_replace(&self, chain: &Chain, last: LogIndex, trimmed: LogIndex) -> bool {
-        let note = self.now();
-        note.chain.as_ref() == Some(chain) || note.copied_at.is_none_or(|copied_at| last <= copied_at.min(trimmed))
+    /// Whether it is a copy that has not been put back.
+    pub(crate) fn has_left_home(&self) -> bool {
+        self.now().has_left_home
+    }
+
+    pub(crate) fn has_saved_to(&self, url: &str) -> bool {
+        self.now().saved_to.as_deref() == Some(url)
+    }
+
+    pub(crate) fn note_saving_to(&self, url: &str) {
+        self.change(|note| note.saved_to = Some(url.to_owned()));
+    }
+
+    /// The site's backup has the entry `last` as this folder's log does. If that came after the copying, it is of the site that saves.
+    pub(crate) fn note_saved(&self, last: LogIndex) {
+        self.change(|note| {
+            if note.copied_at.take_if(|it| *it < last).is_some() {
+                note.has_left_home = false;
+            }
+        });
+    }
+
+    /// The operator's word that this is the real site's folder, and that the store is the real one, whatever it has.
+    pub fn vouch(&self) {
+        self.change(|note| (note.copied_at, note.has_left_home, note.saved_to) = (None, false, None));
     }
 
     fn now(&self) -> Note {
-        read(&self.path).filter(|it| it.folder == self.at_start.folder).unwrap_or_else(|| self.at_start.clone())
+        self.note.lock().expect("a panic ends the process").0.clone()
     }
-}
 
-fn read(path: &Path) -> Option<Note> {
-    encoding::decode(&std::fs::read(path).ok()?).ok()
-}
-
-/// A full disk must not stop the node, and the next call tries again.
-fn write(path: &Path, note: &Note) {
-    let draft = path.with_extension("new");
-    let written = std::fs::write(&draft, encoding::encode(note)).and_then(|()| std::fs::File::open(&draft)?.sync_all());
-    let _ = written.and_then(|()| std::fs::rename(&draft, path));
+    /// A full disk must not stop the node, and the next call tries again.
+    fn change(&self, change: impl FnOnce(&mut Note)) {
+        let (note, is_written) = &mut *self.note.lock().expect("a panic ends the process");
+        let (before, draft) = (note.clone(), self.path.with_extension("new"));
+        change(note);
+        if *note != before || !*is_written {
+            let written =
+                std::fs::write(&draft, encoding::encode(note)).and_then(|()| std::fs::File::open(&draft)?.sync_all());
+            *is_written = written.and_then(|()| std::fs::rename(&draft, &self.path)).is_ok();
+        }
+    }
 }
 
 #[cfg(test)]
@@ -82,21 +111,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_copy_replaces_only_a_chain_that_it_has_added_to_or_that_ended_before_it_was_made() {
-        let folders = [(); 4].map(|()| tempfile::tempdir().unwrap());
-        let start = |at: usize, last| Origin::note(folders[at].path(), LogIndex(last)).unwrap();
-        let copy = |from: &Origin, to: usize, last| {
-            std::fs::copy(&from.path, folders[to].path().join("origin")).unwrap();
-            start(to, last)
+    fn a_copy_is_one_until_the_backup_has_its_later_entries_or_the_operator_vouches() {
+        let root = tempfile::tempdir().unwrap();
+        let start = |name: &str, host, last| Origin::note(&root.path().join(name), host, LogIndex(last)).unwrap();
+        let copy = |from: &str, to: &str| {
+            std::fs::create_dir(root.path().join(to)).unwrap();
+            std::fs::copy(root.path().join(from).join("origin"), root.path().join(to).join("origin")).unwrap();
         };
-        let [first, second] = ["first", "second"].map(|it| Chain(it.into()));
-        let may = |it: &Origin, chain, last| it.may_replace(chain, LogIndex(last), LogIndex(1000));
-        let real = start(0, 0);
-        let moved = copy(&real, 1, 10);
-        assert!(may(&real, &first, 20) && may(&moved, &first, 10) && !may(&moved, &first, 20));
-        assert!(!may(&start(1, 2000), &first, 20) && !may(&copy(&moved, 2, 2000), &first, 20));
-        moved.adopt(&first);
-        assert!(may(&start(1, 2000), &first, 20) && !may(&moved, &second, 20));
-        assert!(!may(&copy(&moved, 3, 15), &first, 20));
+        let rename = |from: &str, to: &str| std::fs::rename(root.path().join(from), root.path().join(to)).unwrap();
+        let state = |it: &Origin| (it.copied_at().map(|it| it.0), it.has_left_home());
+        std::fs::create_dir(root.path().join("real")).unwrap();
+        start("real", "one", 0).note_saving_to("url");
+        ["rehearsal", "old"].into_iter().for_each(|to| copy("real", to));
+
+        assert_eq!(state(&start("rehearsal", "one", 10)), (Some(10), true));
+        let again = start("rehearsal", "one", 20);
+        again.note_saved(LogIndex(10));
+        assert_eq!((state(&again), again.has_saved_to("url")), ((Some(10), true), true));
+        again.vouch();
+        assert_eq!(state(&start("rehearsal", "one", 30)), (None, false));
+
+        rename("real", "renamed");
+        assert_eq!(state(&start("renamed", "one", 10)), (None, false));
+        assert_eq!(state(&start("renamed", "another", 10)), (Some(10), true));
+
+        rename("old", "real");
+        let put_back = start("real", "one", 5);
+        assert_eq!(state(&put_back), (Some(5), false));
+        put_back.note_saved(LogIndex(6));
+        assert_eq!(state(&put_back), (None, false));
     }
 }

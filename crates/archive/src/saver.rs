@@ -6,9 +6,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{BackupSettings, Plan, Position};
+use tidemark_base::{BackupSettings, Plan, Position, encoding};
 use tidemark_core::archive::{BaseScan, Company, Coverage, Excerpter, Opening, Seed, Standing, Turn};
 use tidemark_core::{EntryId, Log, LogIndex, View};
 
@@ -19,6 +19,9 @@ const OBJECT_BYTES: usize = 4 << 20;
 const READ_BYTES: usize = 256 << 10;
 /// How often `head` is written and read, at most. A base that has failed waits as long.
 const HEAD_INTERVAL: Duration = Duration::from_secs(5);
+/// A leader writes `head` at once, so a follower that has not found it so many times in a row does not see the leader's store.
+const MISSES_MAX: u32 = 3;
+const RESUME: &str = "`tidemark backup --resume`";
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// The node that is saved from.
@@ -57,8 +60,10 @@ pub struct Saver {
     tenure: Option<Tenure>,
     /// The last that was found to end in a gap. An idle site finds that again until it has something to save.
     broken_chain: Option<Chain>,
-    /// What `head` named when it last looked as a follower.
-    watched: Option<SegmentName>,
+    /// How often in a row it has found no `head` as a follower.
+    misses: u32,
+    /// The last that was found to have writes which this node's folder lacks.
+    further_chain: Option<Chain>,
     base: Option<JoinHandle<anyhow::Result<(Chain, Coverage)>>>,
     base_failure: Option<(Instant, String)>,
 }
@@ -102,7 +107,8 @@ impl Saver {
             head_due: Instant::now(),
             tenure: None,
             broken_chain: None,
-            watched: None,
+            misses: 0,
+            further_chain: None,
             base: None,
             base_failure: None,
         })
@@ -124,11 +130,15 @@ impl Saver {
         if self.head_due <= Instant::now() {
             let head = self.job.head()?;
             self.needed_from = head.as_ref().map_or(LogIndex(0), |head| head.segment.last);
-            if let Some(Head { chain, segment, .. }) = head
-                && self.watched.replace(segment).is_some_and(|before| before != segment)
-                && self.job.goes_on_from(segment, self.job.source.log().state()?.last.index).unwrap_or(false)
+            let Job { source, settings, .. } = &*self.job;
+            self.misses = if head.is_some() { 0 } else { self.misses.saturating_add(1) };
+            if head.is_some() || self.misses == MISSES_MAX {
+                source.origin().note_saving_to(&settings.to);
+            }
+            if let Some(Head { segment, .. }) = head
+                && self.job.goes_on_from(segment, source.log().state()?.last.index).unwrap_or(false)
             {
-                self.job.source.origin().adopt(&chain);
+                source.origin().note_saved(segment.last);
             }
             self.head_due = Instant::now() + HEAD_INTERVAL;
         }
@@ -154,7 +164,8 @@ impl Saver {
         }
         if is_new || is_head_due {
             job.bucket.put_value(&head_name(job.source.history(), &job.site), &tenure.head)?;
-            job.source.origin().adopt(&tenure.head.chain);
+            job.source.origin().note_saving_to(&job.settings.to);
+            job.source.origin().note_saved(tenure.head.segment.last);
             self.head_due = Instant::now() + HEAD_INTERVAL;
         }
         self.needed_from = tenure.head.segment.last;
@@ -188,6 +199,10 @@ impl Saver {
             let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, follow);
             let applied = self.job.synced_standing()?.entry.index;
             let goes_on = self.job.goes_on_from(segment, applied)?;
+            if goes_on {
+                source.origin().note_saved(segment.last);
+            }
+            self.job.require_home()?;
             if goes_on && let Some(Segment { former, .. }) = bucket.value_if_sound(&chain.segment(segment))? {
                 return Ok(Tenure::new(Head { chain, segment, founding }, former));
             }
@@ -203,13 +218,30 @@ impl Saver {
             let has_moved = self.job.synced_standing()?.entry.index;
             let is_behind = applied < segment.last && (has_moved == applied || segment.last <= has_moved);
             ensure!(source.is_leader() && !is_behind, "another member has saved more than this one has");
-            ensure!(
-                goes_on || source.origin().may_replace(&chain, segment.last, source.log().state()?.trimmed.index),
-                "this node's data folder is a copy that lacks writes which the site has saved, so it saves nothing over \
-                 those. Get them back with `tidemark restore`, or give [backup] another place"
-            );
+            if let Some(copied_at) = source.origin().copied_at().filter(|_| !goes_on)
+                && (self.further_chain.as_ref() == Some(&chain)
+                    || self.job.may_lack_writes(&chain, segment, copied_at)?)
+            {
+                self.further_chain = Some(chain);
+                bail!(
+                    "this node's data folder is a copy that lacks writes which the site has saved, so it saves nothing over \
+                     those. Get them back with `tidemark restore`, or go on without them with {RESUME}"
+                );
+            }
             if self.broken_chain.replace(chain.clone()) != Some(chain) {
                 tracing::warn!(after = %segment.complete, "the backup has a gap, which a new base will close");
+                self.status.gaps += 1;
+            }
+        } else if source.origin().has_saved_to(&self.job.settings.to) {
+            self.job.require_home()?;
+            // A mount that has failed gives no error. It is an empty folder on the machine's own disk.
+            ensure!(
+                !bucket.is_folder(),
+                "what the site has saved is gone. Mount the folder, or if it has been emptied, begin anew with {RESUME}"
+            );
+            let emptied = Chain(String::new());
+            if self.broken_chain.replace(emptied.clone()) != Some(emptied) {
+                tracing::warn!("what the site has saved is gone, and it begins anew");
                 self.status.gaps += 1;
             }
         }
@@ -311,6 +343,38 @@ impl Job {
              saves nothing over that. Get it back with `tidemark restore`, or give [backup] another place"
         );
         Ok(Some(Head { chain: chain.clone(), segment, founding }))
+    }
+
+    fn require_home(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.source.origin().has_left_home(),
+            "this node's data folder is a copy from another path or machine, so it saves nothing in the place of the original. \
+             If the cluster has moved here for good, run {RESUME}"
+        );
+        Ok(())
+    }
+
+    /// Whether `chain`, which ends at `end`, may have a commit that a log lacks which has parted from it after `copied_at`.
+    fn may_lack_writes(&self, chain: &Chain, end: SegmentName, copied_at: LogIndex) -> anyhow::Result<bool> {
+        if end.last <= copied_at {
+            return Ok(self.source.log().state()?.trimmed.index < end.last);
+        }
+        let first = SegmentName { last: LogIndex(copied_at.0 + 1), ..Default::default() };
+        let names = self.bucket.list(&format!("{}/log", chain.0), &chain.segment(first))?;
+        let names = Vec::from_iter(names.iter().filter_map(|it| SegmentName::parse(it)));
+        let mut reached = copied_at;
+        for (name, contents) in names.iter().zip(self.bucket.get_each(names.iter().map(|&it| chain.segment(it)), 16)) {
+            let Segment { excerpts, .. } = encoding::decode_sharing(&contents?)?;
+            for excerpt in excerpts.iter().filter(|it| it.entry > copied_at) {
+                if !excerpt.commits()?.is_empty() {
+                    return Ok(true);
+                }
+            }
+            if name.after <= reached {
+                reached = name.last;
+            }
+        }
+        Ok(reached < end.last)
     }
 
     fn goes_on_from(&self, segment: SegmentName, applied: LogIndex) -> anyhow::Result<bool> {
@@ -424,6 +488,8 @@ impl Job {
         let label = base.label();
         // Or else each try would leave more behind, and a full store would stay full.
         self.save_rows(chain, &mut scan, &mut base).inspect_err(|_| drop(self.bucket.delete(chain.parts(&base))))?;
+        // With a base, a bare mount point would pass for a store that has only lost its `head`.
+        ensure!(self.head()?.is_some(), "what the site has saved is gone");
         self.bucket.put_value(&chain.base(&label), &base)?;
         tracing::info!(position = %base.coverage.position, parts = base.parts, "saved a base of the backup");
         drop(scan);

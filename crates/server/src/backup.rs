@@ -67,7 +67,8 @@ impl Backup {
         log: Arc<DiskLog>,
         data_dir: &Path,
     ) -> std::io::Result<Arc<Self>> {
-        let origin = Origin::note(data_dir, log.state().map_or(LogIndex(0), |it| it.last.index))?;
+        let host = config.plan.addresses.get(&config.node).map_or("", |it| &it.peer.host);
+        let origin = Origin::note(data_dir, host, log.state().map_or(LogIndex(0), |it| it.last.index))?;
         let (hurry, hurried) = mpsc::channel();
         let (status, due) = Default::default();
         let backup = Arc::new(Self { config, mailbox, views, log, origin, status, due, hurry });
@@ -77,6 +78,11 @@ impl Backup {
         let own = backup.clone();
         process::spawn_background("backup", move || own.run(&hurried))?;
         Ok(backup)
+    }
+
+    /// See [`Origin::vouch`].
+    pub fn resume(&self) {
+        self.origin.vouch();
     }
 
     pub fn status(&self) -> Option<BackupStatus> {

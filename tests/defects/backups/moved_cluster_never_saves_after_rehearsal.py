@@ -3,6 +3,7 @@
 Class: loss
 Promise: docs/continuous-backups.md: a copy that has all saved writes "is taken for the cluster until that starts again".
 Cause: crates/server/src/backup.rs, `is_copy`: `origin` is never renewed, so a moved folder is a copy for ever, and saver.rs refuses it.
+The copy is let in by mistake, with `backup --resume`.
 Right outcome: the real cluster saves again, as one does that was never moved, which is the control.
 """
 
@@ -32,7 +33,8 @@ def run(is_moved):
         await_saved(url, write(up(folder)["A"], "second"))
         must(folder, "down"), shutil.copytree(folder, copy)
         try:
-            await_saved(url, write(up(copy)["A"], "rehearsal"))
+            rehearsal = write(up(copy)["A"], "rehearsal")
+            must(copy, "backup", "--resume"), await_saved(url, rehearsal)
         finally:
             tidemark(copy, "down")
         at = position(write(up(folder)["A"], "third"))

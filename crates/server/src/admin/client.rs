@@ -82,6 +82,10 @@ impl AdminClient {
         self.request(Method::POST, "/backup", Vec::new()).await.map(drop)
     }
 
+    pub async fn resume_backup(&self) -> anyhow::Result<()> {
+        self.request(Method::POST, "/resume-backup", Vec::new()).await.map(drop)
+    }
+
     /// Whether the node is up and answers clients.
     pub async fn is_ready(&self) -> bool {
         self.request(Method::GET, "/ready", Vec::new()).await.is_ok()

@@ -9,6 +9,7 @@
 //! | `GET /status` | yes | [`NodeStatus`] |
 //! | `GET /log` | yes | the end of the log, for a support bundle |
 //! | `POST /backup` | yes | 200; the metrics then say that the site has just been saved |
+//! | `POST /resume-backup` | yes | 200; the node then saves although its folder is a copy, or the store is empty |
 //! | `GET /plan` | yes | [`Plans`], in CBOR |
 //! | `POST /plan` | the placement token | 202; a leader begins a change to the plan, and `/status` follows it |
 //! | `GET /faults` | yes | [`crate::Faults`] |

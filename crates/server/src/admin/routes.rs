@@ -66,6 +66,7 @@ impl Admin {
             .route("/recent", get(async |State(admin): State<Arc<Admin>>| admin.recorder.table()))
             .route("/log", get(async || crate::recent_log::text()))
             .route("/backup", post(note_backup))
+            .route("/resume-backup", post(async |State(admin): State<Arc<Admin>>| admin.backup.resume()))
             .route("/check", post(start_check))
             .route("/plan", get(plans::get).post(plans::begin_change))
             .route("/suspend", post(suspend))
@@ -134,7 +135,7 @@ async fn authorize(
     let token = token_in(request.headers());
     let (name, wanted): (_, fn(&NodeSecrets) -> Option<&TokenDigest>) = match *request.method() {
         Method::GET | Method::HEAD => ("admin_token", |it| Some(&it.admin_token_sha256)),
-        Method::POST if matches!(request.uri().path(), "/check" | "/backup" | "/appoint") => {
+        Method::POST if matches!(request.uri().path(), "/check" | "/backup" | "/resume-backup" | "/appoint") => {
             ("admin_token", |it| Some(&it.admin_token_sha256))
         }
         Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend" | "/resume" | "/upgrade") => {

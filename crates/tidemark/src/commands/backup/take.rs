@@ -39,7 +39,12 @@ const SHARED_KINDS: [&str; 4] = ["identity", "shape", "version base", "crossing"
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The folder to make. It must be new or empty
-    backup: PathBuf,
+    #[arg(required_unless_present = "resume")]
+    backup: Option<PathBuf>,
+
+    /// Make no folder, but let the continuous backup go on although the data folders have moved or gone back, or the store has been emptied
+    #[arg(long, conflicts_with_all = ["backup", "without"])]
+    resume: bool,
 
     #[command(flatten)]
     folder: FolderArgument,
@@ -71,7 +76,8 @@ struct Copied {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (folder, out, began) = (arguments.folder.open()?, &arguments.backup, Instant::now());
+    let (folder, began) = (arguments.folder.open()?, Instant::now());
+    let Some(out) = &arguments.backup else { return super::continuous::resume::run(&folder).await };
     let (endpoints, in_folder, without) = (folder.endpoints()?, folder.topology()?, &arguments.without);
     let site = |name: &String| Ok(Site { name: name.clone(), target: endpoints.direct(name)? });
     let sites =
@@ -171,8 +177,8 @@ async fn copy_all(
     }
     let (mut manifest, mut states) = (Manifest::new(position, first_dump.clone())?, Vec::new());
     manifest.add_shared_state(first_state)?;
-    for (table, _) in first_state.records("awaits restore") {
-        manifest.flaws.push(format!("all of table {table}: the restore that makes it has not ended"));
+    if let Some((table, _)) = first_state.records("awaits restore").next() {
+        anyhow::bail!("the restore that makes table {table} has not ended. Let it end, or drop the table");
     }
     for (site, (_, state, blocks)) in sites.iter().zip(answers) {
         manifest.add_site(&site.name, &state, blocks)?;

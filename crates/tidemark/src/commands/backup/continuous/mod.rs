@@ -5,6 +5,7 @@ mod extract;
 pub mod lost_port;
 mod point;
 mod receipts;
+pub mod resume;
 mod seeding;
 mod table;
 
