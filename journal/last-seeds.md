@@ -31,7 +31,7 @@ so by the code one of them was early while the lease was in the late lane. The c
 **"Lost its write, which is said to be whole": 950010111, at `a3a61551`.** A site was lost while it was reseeding its standby. That had the only copy of a private table, with rows from 0.7 s after the furthest end of the stream.
 It was kept, and counted as incomplete. Another table came from the holder with the furthest end, and counted as whole. So a transaction kept its private row, and lost the other.
 [The manual](../docs/lost-port.md#what-is-kept) says that a copy in mid-reseed can have part of a transaction. It does not say that the other part may be missing from a table that is not listed.
-The stricter rule would call all the site's tables incomplete whenever such a copy is kept, and so keep writers from all of them until the acceptance. That choice is open.
+The stricter rule would call all the site's tables incomplete whenever such a copy is kept, and so keep writers from all of them until the acceptance. [That is now the rule](bugs/table_is_whole_beside_half_reseeded_copy.md).
 
 **A change of a role took 3.59 s, with a limit of 3.4: 930008084, at `d253b174` and at `a3a61551`.** Nine steps of placement went through the control log meanwhile, and then its leader lost power.
 It looks like [910002119](unsettled.md), but what prolonged its deadline was not traced.

@@ -122,6 +122,10 @@ pub struct StreamEnd {
     #[n(12)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfilled: Option<PartSet>,
+    /// Set if the survivor has rows of a reseed or a fill that may be later than any end of the stream. Since format 12.
+    #[n(13)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_later_rows: Option<bool>,
 }
 
 /// Some of a loss's [`holders`](Loss::holders) keys, by their places. It has room for the first 512.
@@ -168,6 +172,7 @@ impl StreamEnd {
         has_settled: false,
         last_updates: LastUpdates(None),
         unfilled: None,
+        has_later_rows: None,
     };
 
     /// Whether both survivors are known to have had all of the same records, and nothing else.
@@ -207,6 +212,14 @@ impl Loss {
             && !self.doubted.contains(&key)
             && !self.outrun.contains(&key)
             && self.fork_beside(key).is_none()
+            && !self.keeps_later_rows(ends)
+    }
+
+    /// Whether some copy that is kept may have its part of a transaction that is beyond the end of every other.
+    fn keeps_later_rows(&self, ends: &BTreeMap<SiteId, StreamEnd>) -> bool {
+        let is_kept =
+            |site| self.holders.keys().chain(self.leftovers.keys()).any(|&key| self.source(key) == Some(site));
+        ends.iter().any(|(&site, end)| end.has_later_rows == Some(true) && is_kept(site))
     }
 
     /// All that must wait for the acceptance, once the ends are agreed.

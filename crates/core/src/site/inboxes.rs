@@ -134,6 +134,11 @@ impl Inbox {
         self.lost_rows.as_ref().is_some_and(|it| it.at_removal.is_none())
     }
 
+    /// See [`LostRows::unfilled`].
+    pub fn unfilled(&self) -> Option<&BTreeSet<(LayoutId, OwnerId)>> {
+        self.lost_rows.as_ref().map(|it| &it.unfilled)
+    }
+
     /// Whether the writer's update at `position` has come, as far as its stream shows.
     pub fn has_had(&self, position: Position) -> bool {
         let lane = position.lane();
@@ -162,19 +167,22 @@ impl Inbox {
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
             return StreamEnd::NOTHING;
         }
+        let is_ahead = self.reseed.is_some() || inheritance.is_some_and(|it| !it.is_clean);
+        let has_later_rows = (is_ahead && format >= Format::TWELVE).then_some(true);
         // Its place in the stream says nothing of what it has.
         if let Some(lost) = &self.lost_rows {
             let (last_updates, has_settled) = (LastUpdates(Some([Position::MIN; 2])), self.has_settled);
             return StreamEnd {
                 is_clean: false,
                 unfilled: lost.at_removal,
+                has_later_rows,
                 last_updates,
                 has_settled,
                 ..StreamEnd::NOTHING
             };
         }
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
-        let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
+        let is_clean = !is_ahead && !lacks_prepared;
         let tenure = self.tenure.map(|tenure| tenure.0);
         let (earlier_tenures, record_of_dropped) = (self.earlier_tenures, self.received_of_dropped.0);
         let (is_filled, has_settled) = (inheritance.is_some(), self.has_settled);
@@ -189,6 +197,7 @@ impl Inbox {
             has_settled,
             last_updates: LastUpdates((format >= Format::ELEVEN).then_some(self.last_update)),
             unfilled: None,
+            has_later_rows,
         }
     }
 

@@ -21,6 +21,9 @@ pub struct PlacementStatus {
     pub refused: Option<(u32, String)>,
     /// By site: how far its stream has got here. For a site that has been removed, that is final.
     pub stream_ends: BTreeMap<String, StreamEnd>,
+    /// By site: the layout and owner id of each copy of its rows that is empty here, since the disks have gone back to before its fill.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unfilled: BTreeMap<String, Vec<(u16, u16)>>,
     /// Known only to the leader: the sites that it has just had a ping from.
     pub sites_heard: Vec<String>,
     /// The number of the last change of the schema that it has adopted, and the sites that this names to decide the next.
@@ -112,7 +115,12 @@ impl View {
         let voters = changes.voters(placement).into_iter().map(|site| self.context.name(site).to_owned()).collect();
         let (number, schema_change) = (placement.spec().number, changes.adopted.0);
         let restored_unaccepted = placement.restored_unaccepted().map(str::to_owned).collect();
+        let unfilled = self.frontier.inboxes.by_writer().filter_map(|(site, inbox)| {
+            let parts = inbox.unfilled()?.iter().map(|(layout, owner)| (layout.0, owner.0));
+            Some((self.context.name(site).to_owned(), parts.collect()))
+        });
         PlacementStatus {
+            unfilled: unfilled.collect(),
             number,
             change,
             last_decided: course.last_step().map_or(0, |step| step.change.number),

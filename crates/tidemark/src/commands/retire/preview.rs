@@ -1,7 +1,7 @@
 //! Tells the operator what a retirement would keep, lose and move.
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{Format, Remains, RetirementStep, Stage};
+use tidemark_base::{Format, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage};
 
 use super::job::{Job, Outlook};
 use super::list;
@@ -72,13 +72,13 @@ impl Job {
                     say!("Change {}, which is under way, is given up. Apply its file again afterwards.", change.number);
                     warn_of_dropped_fills(standing);
                 }
-                let (heirs, remains) =
-                    (present().map(|(_, site, heir)| (site.clone(), heir.clone())), remains(outlook).await?);
-                placement.after_losing(&heirs.collect(), &remains).outrun_by_backup(&outrun).with_stream_ends(&remains)
+                let heirs = present().map(|(_, site, heir)| (site.clone(), heir.clone())).collect();
+                let sealed = placement.after_losing(&heirs, &remains(outlook, spec).await?).outrun_by_backup(&outrun);
+                sealed.with_stream_ends(&remains(outlook, &sealed).await?)
             }
             Some(RetirementStep::Gather) => {
                 say!("{sites} has been removed, and its rows have yet to be gathered.");
-                spec.with_stream_ends(&remains(outlook).await?)
+                spec.with_stream_ends(&remains(outlook, spec).await?)
             }
             Some(RetirementStep::Accept) => spec.clone(),
             None | Some(RetirementStep::Stock) => {
@@ -134,8 +134,8 @@ async fn show_inheritance(outlook: &Outlook, site: &str, heir: &str) {
     }
 }
 
-/// What the other sites have by now. The site that proposes the step asks them again.
-async fn remains(Outlook { standing, present, .. }: &Outlook) -> anyhow::Result<Remains> {
+/// What the other sites have by now, as they will tell it once the losses of `sealed` are in force. The site that proposes the step asks them again.
+async fn remains(Outlook { standing, present, .. }: &Outlook, sealed: &PlacementSpec) -> anyhow::Result<Remains> {
     let (leaders, placement) = (leaders(present.members.iter()).await, &standing.in_force.placement);
     let aim = standing.aim.placement.spec();
     let is_gathering = aim.loss.is_some() && standing.unfinished.as_ref().is_some_and(|it| it.stage < Stage::Switch);
@@ -148,7 +148,15 @@ async fn remains(Outlook { standing, present, .. }: &Outlook) -> anyhow::Result<
         let name = placement.site_name(site);
         let (_, status) =
             leaders.iter().find(|(it, _)| it.site == name).with_context(|| format!("{name} has no leader"))?;
-        remains.survivors.insert(site, status.core.placement.survivor(placement));
+        let mut survivor = status.core.placement.survivor(placement);
+        for loss in sealed.losses() {
+            let unfilled = status.core.placement.unfilled.get(placement.site_name(loss.site));
+            if let Some((end, parts)) = survivor.ends.get_mut(&loss.site).zip(unfilled) {
+                let parts = parts.iter().map(|&(layout, owner)| (LayoutId(layout), OwnerId(owner)));
+                end.unfilled.get_or_insert(PartSet::of(loss, &parts.collect()));
+            }
+        }
+        remains.survivors.insert(site, survivor);
     }
     Ok(remains)
 }
