@@ -141,3 +141,4 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Two limits that have no fix](what-no-design-survives.md)
 - [Backups, and replacing a machine](backups.md), and [restored rows that must be accepted](accepting-restored-rows.md)
 - [Going back to any second](continuous-backups.md)
+- [Saved writes are given up only on request](saved-writes-are-given-up-only-on-request.md), and who may save

@@ -13,6 +13,6 @@ A batch that was loaded a day before the backup ends counts as saved, since its 
 
 **Cost:** the command holds the keys of one table of the heir's backup in memory.
 
-**Left:** a folder that the heir has made has only what it had loaded. The rest is in another folder, so its requests stay in doubt.
+A folder that the heir has made [needs the earlier one too](heirs_folder_lacks_rows_yet_to_be_loaded.md).
 
 **Test:** `tests/defects/backups/lost_heir_keeps_out_rest_of_table.py`.

@@ -35,7 +35,7 @@ def run(more):
         patiently(sites["P"], "CREATE TABLE slots (port text PRIMARY KEY, sold integer); INSERT INTO slots VALUES ('P', 0)")
         repeat(sites["P"]), patiently(sites["H"], f"SET tidemark.max_lag = 0; {COUNT}")
         must(folder, "fault", "kill", "P")
-        must(folder, "retire", "P", "--heir", "H", "--yes", "--lost", "--accept")
+        must(folder, "retire", "P", "--heir", "H", "--yes", "--lost", "--accept", "--give-up-saved-writes")
         if (at_heir := repeat(sites["H"])) not in [("55T05", 1), ([(1,)], 1)]:
             not_staged(f"at the heir: {at_heir}")
         must(folder, "backup", f"{path}/../monday")

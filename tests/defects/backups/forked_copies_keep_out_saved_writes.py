@@ -3,15 +3,17 @@
 Class: loss
 Promise: docs/continuous-backups.md: the heir gets the port's rows as of its last saved second.
 Cause: `Loss::follows_stream` gives a copy beside a fork no cut, since nothing says which of the histories the backup has.
-Right outcome: the heir has the saved write, which follows on from the copy that is kept.
+Right outcome: nothing is accepted, and the refusal's own command brings the saved write to the heir.
 """
 
+import shlex
 import shutil
+import subprocess
 
 from _continuous import await_saved, store, store_down_for
 from _limits import becomes, must, patiently, said
-from _lost import RETIRE
-from defaults import cluster, connect, not_staged, sql, verdict
+from _lost import RETIRE, UNACCEPTED
+from defaults import BIN, cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 50 }\nB.C = 5\n[report_copies.notes]\nB = ["A", "C"]
 [backup]\nto = "%s"\n"""
@@ -36,6 +38,18 @@ with store() as (path, url), cluster(CLUSTER % url, "--memory", "256") as (folde
         must(folder, "fault", "partition", "B,C", "A"), must(folder, "fault", "start", "B"), must(folder, "resume", "B")
         send(99, "C"), must(folder, "fault", "kill", "B")
     must(folder, "fault", "heal")
-    "may have had other updates" in (told := said(must(folder, *RETIRE, "--backup", url, "--accept"))) or not_staged(told)
+    refused = tidemark(folder, *RETIRE, "--accept")
+    "may have had other updates" in said(refused) or not_staged(said(refused))
+    is_closed = patiently(sites["A"], "INSERT INTO notes VALUES ('B', 50)", 2) == "55T02"
+    saved = []
+    for words in (shlex.split(it)[1:] for it in refused.stderr.splitlines() if " restore " in it and "--table" in it):
+        subprocess.run([BIN, *words], check=True)
+        table = words[words.index("--as") + 1]
+        mend = f"INSERT INTO notes SELECT * FROM {table} WHERE port = 'B' ON CONFLICT DO NOTHING"
+        saved.append(patiently(sites["A"], UNACCEPTED + mend))
+    must(folder, *RETIRE, "--accept", "--give-up-saved-writes")
     rows = patiently(sites["A"], NOTES)
-verdict(rows != [(it,) for it in range(12)], f"the heir has {rows}")
+verdict(
+    (refused.returncode, is_closed, saved, rows) != (1, True, [1], [(it,) for it in range(12)]),
+    f"the heir has {rows}, of which {saved} are from the saved table; the first run said: {said(refused)[-600:]}",
+)

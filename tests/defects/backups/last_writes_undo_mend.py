@@ -33,7 +33,7 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     becomes(lambda: attempt(connect(sites["C"]), NOTES) == [("B",)], 60) or not_staged("C is behind")
     await_saved(url, b, "--without", "A")
     must(folder, "fault", "kill", "B")
-    must(folder, *(retire := ["retire", "B", "--heir", "A", "--yes", "--lost"]))
+    must(folder, *(retire := ["retire", "B", "--heir", "A", "--yes", "--lost"]), "--give-up-saved-writes")
     patiently(sites["A"], MEND) == 1 or not_staged("the rows cannot be mended")
     told = said(must(folder, *retire, "--backup", url, "--accept"))
     rows = patiently(sites["A"], SEATS)

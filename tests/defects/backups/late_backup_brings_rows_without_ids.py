@@ -16,7 +16,7 @@ with store() as (_, url), cluster(f'[sites]\nA = 1\nB = 1\n[links]\nA.B = 10\n[b
     sql(b := connect(sites["B"]), "CREATE TABLE t (port text, id uuid, PRIMARY KEY (port, id))")
     first = sql(b, BOOK)
     await_saved(url, b), must(folder, "fault", "kill", "B")
-    must(folder, "retire", "B", "--heir", "A", "--yes", "--lost")
+    must(folder, "retire", "B", "--heir", "A", "--yes", "--lost", "--give-up-saved-writes")
     must(folder, "retire", "B", "--heir", "A", "--yes", "--backup", url, "--accept")
     repeat, rows = patiently(sites["A"], BOOK), patiently(sites["A"], "SELECT id FROM t")
 verdict(not first == repeat == rows, f"the first answer was {first}, and the repeat's {repeat}; the heir has {rows}")

@@ -22,7 +22,7 @@ with store() as (_, url), cluster(CLUSTER % url, "--memory", "256") as (folder, 
 
     sql(b := connect(sites["B"]), "CREATE TABLE dues (port text, n int, slip int, PRIMARY KEY (port, n), UNIQUE (port, slip))")
     sql(b, PAY), await_saved(url, b), must(folder, "fault", "kill", "B")
-    must(folder, *(retire := ["retire", "B", "--heir", "C", "--yes", "--lost"]))
+    must(folder, *(retire := ["retire", "B", "--heir", "C", "--yes", "--lost"]), "--give-up-saved-writes")
     mend("INSERT INTO dues VALUES ('B', 6, 3)")
     "2 were rejected" in (told := said(tidemark(folder, *retire, "--backup", url))) or not_staged(told)
     mend("UPDATE dues SET slip = 60 WHERE port = 'B' AND n = 6"), mend("UPDATE dues SET slip = 10 WHERE port = 'B' AND n = 1")

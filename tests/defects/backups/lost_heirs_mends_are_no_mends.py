@@ -31,7 +31,7 @@ with store() as (_, url), cluster(CLUSTER % url, "--memory", "256") as (folder, 
     await_saved(url, b, "--without", "D"), must(folder, "fault", "kill", "B"), must(folder, "fault", "start", "D")
     patiently(sites["D"], "INSERT INTO notes VALUES ('D', 1)", 60)
     sql(d := connect(sites["D"]), "INSERT INTO notes VALUES ('D', 2)"), await_saved(url, d, "--without", "B")
-    must(folder, *(retire := ["retire", "B", "--heir", "C"]), "--yes", "--lost")
+    must(folder, *(retire := ["retire", "B", "--heir", "C"]), "--yes", "--lost", "--give-up-saved-writes")
     patiently(sites["C"], UNACCEPTED + MEND)
     patiently(sites["D"], ROWS.format("slots")) == [(1, "second")] or not_staged("the mends have not reached D")
     await_bases(url, connect(sites["C"]), "INSERT INTO notes SELECT 'C', count(*) FROM notes WHERE port = 'C'")

@@ -26,7 +26,7 @@ WRITE = "INSERT INTO payments SELECT 'C', count(*) FROM payments WHERE port = 'C
 with store() as (_, url), cluster(CLUSTER % url, "--memory", "256") as (folder, sites):
     sql(b := connect(sites["B"]), "CREATE TABLE payments (port text, n int, PRIMARY KEY (port, n))")
     sql(b, "INSERT INTO payments VALUES ('B', 1), ('B', 2)"), await_saved(url, b), must(folder, "fault", "kill", "B")
-    must(folder, *(retire := ["retire", "B", "--heir", "C", "--yes", "--lost"]))
+    must(folder, *(retire := ["retire", "B", "--heir", "C", "--yes", "--lost"]), "--give-up-saved-writes")
     await_bases(url, connect(sites["C"]), WRITE)
     loading = subprocess.Popen([BIN, *retire, "--backup", url, "--dir", folder], stdout=subprocess.PIPE, text=True)
     any(line.startswith("Loaded 2 rows") for line in loading.stdout) or not_staged("nothing was loaded")

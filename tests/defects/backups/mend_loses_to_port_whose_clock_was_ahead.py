@@ -31,7 +31,7 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     sql(b := connect(sites["B"]), SEATS)
     saved = await_saved(url, b, "--without", "A", "--without", "C")
     must(folder, "fault", "kill", "B"), must(folder, "fault", "start", "A,C")
-    must(folder, *(retire := ["retire", "B", "--heir", "A", "--yes", "--lost"]))
+    must(folder, *(retire := ["retire", "B", "--heir", "A", "--yes", "--lost"]), "--give-up-saved-writes")
     sql(a := connect(sites["A"]), MEND)
     position(a) < saved or not_staged("the mend is after B's write")
     # It refuses until the survivors have saved as far.

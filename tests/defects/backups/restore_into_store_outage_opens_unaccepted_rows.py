@@ -31,7 +31,7 @@ def fault(is_store_down):
         sql(b, f"{SELL}; INSERT INTO bookings VALUES ('B', 1)")
         becomes(lambda: attempt(connect(sites["A"]), "SELECT n FROM bookings WHERE port = 'B'") == [(1,)], 60)
         tidemark(folder, "fault", "kill", "B-1").check_returncode()
-        retire = ["retire", "B", "--heir", "A", "--backup", monday, "--yes", "--lost"]
+        retire = ["retire", "B", "--heir", "A", "--backup", monday, "--yes", "--lost", "--give-up-saved-writes"]
         tidemark(folder, *retire)
         a = connect(sites["A"])
         sql(a, "INSERT INTO bookings VALUES ('A', 0)")

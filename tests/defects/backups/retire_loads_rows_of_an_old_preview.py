@@ -36,7 +36,7 @@ def missing(previews):
         if sql(c, "SELECT count(*) FROM bookings WHERE port = 'C'") != [(101,)] or not is_saved(url, position(c)):
             not_staged("the later bookings were not saved")
         tidemark(folder, "fault", "kill", "C-1").check_returncode()
-        tidemark(folder, *RETIRE, "--yes", "--lost")
+        tidemark(folder, *RETIRE, "--yes", "--lost", "--give-up-saved-writes")
         done = tidemark(folder, *RETIRE, "--backup", url, "--yes", "--accept")
         if done.returncode:
             return 0 if previews else failed(said(done))

@@ -51,7 +51,7 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
     command = open(f"/proc/{sites['P']['nodes'][0]['pid']}/cmdline").read().split("\0")[:-1]
     file = open(f"{folder}/resolved-cluster.toml").read()
     must(folder, "fault", "kill", "P")
-    must(folder, "retire", "P", "--heir", "H", "--yes", "--lost", "--accept")
+    must(folder, "retire", "P", "--heir", "H", "--yes", "--lost", "--accept", "--give-up-saved-writes")
     await_bases(url, heir, MARK)
     control = sell(1, False)
     # It starts on its own folder and file. The others' addresses lead to sockets of ours that never answer.

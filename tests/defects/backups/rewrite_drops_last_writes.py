@@ -32,7 +32,7 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     patiently(sites["A"], REWRITE) == -1 or not_staged("the table cannot be rewritten")
     told = said(done := tidemark(folder, *retire, "--backup", url, "--accept"))
     if done.returncode:
-        must(folder, *retire, "--accept")
+        must(folder, *retire, "--accept", "--give-up-saved-writes")
     repeat, notes = patiently(sites["A"], SALE), patiently(sites["A"], "SELECT n FROM notes")
 verdict(
     "not 1 last writes" not in told or (repeat, notes) != ("55T07", [(1,)]),

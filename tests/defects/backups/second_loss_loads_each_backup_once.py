@@ -27,7 +27,16 @@ def outcome(heir, is_loaded_at_first):
         await_saved(url, b, "--without", "D"), must(folder, "fault", "kill", "B"), must(folder, "fault", "start", "D")
         patiently(sites["D"], "INSERT INTO notes VALUES ('D', 1)", 60)
         sql(d := connect(sites["D"]), "INSERT INTO notes VALUES ('D', 2)"), await_saved(url, d, "--without", "B")
-        must(folder, "retire", "B", "--heir", heir, "--yes", "--lost", *["--backup", url] * is_loaded_at_first)
+        must(
+            folder,
+            "retire",
+            "B",
+            "--heir",
+            heir,
+            "--yes",
+            "--lost",
+            *(["--backup", url] if is_loaded_at_first else ["--give-up-saved-writes"]),
+        )
         if is_loaded_at_first:
             deleted = patiently(sites[heir], UNACCEPTED + "DELETE FROM payments WHERE port = 'B' AND n = 2")
             deleted == 1 or not_staged("no payment")

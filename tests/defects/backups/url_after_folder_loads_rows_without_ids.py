@@ -20,7 +20,7 @@ with store() as (_, url), cluster(f'[sites]\nA = 1\nB = 1\n[links]\nA.B = 10\n[b
     sql(b := connect(sites["B"]), "CREATE TABLE payments (port text, id serial, PRIMARY KEY (port, id))")
     must(folder, "backup", f"{folder}/monday")
     sql(b, PAY), await_saved(url, b), must(folder, "fault", "kill", "B")
-    must(folder, *RETIRE, *["--backup", f"{folder}/monday"] * ("control" not in sys.argv))
+    must(folder, *RETIRE, "--give-up-saved-writes", *["--backup", f"{folder}/monday"] * ("control" not in sys.argv))
     if "retire-B.progress" in said(tidemark(folder, *RETIRE, "--backup", url, "--accept")):
         Path(folder, "retire-B.progress").unlink()
     told = said(must(folder, *RETIRE, "--backup", url, "--accept"))

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
@@ -45,24 +46,30 @@ pub struct Gap {
 }
 
 impl LastWrites<'_> {
-    /// By part: the first and the last position at which the site may have written it after `end_of` that part.
+    /// The parts that the site may have written after their copies' ends, which `ends_of` gives by lane. Each is with a position
+    /// through which its copy lacks nothing.
     pub fn beyond(
         &self,
         inventory: &Inventory,
         parts: impl Iterator<Item = (LayoutId, OwnerId)>,
-        end_of: impl Fn((LayoutId, OwnerId)) -> Position,
-    ) -> anyhow::Result<BTreeMap<(LayoutId, OwnerId), (Position, Position)>> {
-        let mut spans = BTreeMap::new();
-        let mut add = |part, first: Position, last: Position| {
-            if last > end_of(part).max(self.between.0) {
-                let span = spans.entry(part).or_insert((first, last));
-                *span = (first.min(span.0), last.max(span.1));
+        ends_of: impl Fn((LayoutId, OwnerId)) -> [Position; 2],
+    ) -> anyhow::Result<BTreeMap<(LayoutId, OwnerId), Position>> {
+        let mut ahead = BTreeMap::new();
+        let mut add =
+            |part, whole: Position| _ = ahead.entry(part).and_modify(|it| *it = whole.min(*it)).or_insert(whole);
+        let base = self.each(inventory, |key, at, _| {
+            let part = Fragment::of(key).placed_as();
+            if at > ends_of(part)[at.lane() as usize].max(self.between.0) {
+                add(part, Position::end_of(at.tick - Duration::from_micros(1)));
             }
-        };
-        if let Some(base) = self.each(inventory, |key, at, _| add(Fragment::of(key).placed_as(), at, at))? {
-            parts.for_each(|part| add(part, end_of(part), base.position));
+        })?;
+        for (part, base) in parts.filter_map(|part| Some((part, base.as_ref()?))) {
+            let end = ends_of(part).into_iter().fold(Position::MAX, Position::min).max(self.between.0);
+            if base.position > end {
+                add(part, end);
+            }
         }
-        Ok(spans)
+        Ok(ahead)
     }
 
     /// Returns the position after which the file has every write.

@@ -68,9 +68,6 @@ pub struct Manifest {
     pub last_writes: BTreeMap<String, (String, String)>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<Gap>,
-    /// The copies that cannot get those, each as a lost site, a layout, an owner and the first position that it may lack.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub left_behind: Vec<(u16, u16, u16, String)>,
     /// The owners of which those have some that no copy has.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub ahead_of_copies: BTreeSet<String>,
@@ -215,7 +212,6 @@ impl Manifest {
             request_ids,
             last_writes: BTreeMap::new(),
             gaps: Vec::new(),
-            left_behind: Vec::new(),
             ahead_of_copies: BTreeSet::new(),
             age: 0,
         })

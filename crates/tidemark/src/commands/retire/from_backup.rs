@@ -6,11 +6,12 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tidemark_base::{LayoutId, Lineage, OwnerId, Placement, SiteId};
+use tidemark_base::{Fragment, LayoutId, Lineage, OwnerId, Placement, SiteId};
 use tidemark_harness::Topology;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tidemark_sql::{ConstraintParts, qualified_name, written_name};
 
+use super::backups::GIVE_UP;
 use super::gathered::Gathered;
 use super::lost_heirs::{LostHeirs, Round, Sieve};
 use crate::commands::backup::last_writes::{self, Restored};
@@ -26,7 +27,9 @@ pub struct Backup {
     pub(super) manifest: Manifest,
     /// Whether the operator has said that a table which is not recognised is the one with its name.
     pub(super) trusts_names: bool,
-    /// What a continuous backup has of the sites whose rows were gathered before a further loss, by the first of each gathering.
+    /// That of the continuous backup from which it was extracted.
+    pub(super) url: Option<String>,
+    /// What there is of the sites whose rows were gathered before a further loss, by the first of each gathering.
     pub earlier: BTreeMap<SiteId, Backup>,
 }
 
@@ -70,7 +73,7 @@ impl Backup {
         for site in sites {
             ensure!(!manifest.lacking.contains(site), "{} was made without the rows of {site}", path.display());
         }
-        Ok(Self { path: path.into(), manifest, trusts_names, earlier: BTreeMap::new() })
+        Ok(Self { path: path.into(), manifest, trusts_names, url: None, earlier: BTreeMap::new() })
     }
 
     /// Sites and tables are matched by name, and a test cluster has the same names as the real one.
@@ -89,6 +92,43 @@ impl Backup {
         let has_table = self.manifest.tables.iter().any(|it| is_named(&it.name, table));
         let position = self.manifest.ends.get(owner).unwrap_or(&self.manifest.position);
         (has_table && !self.manifest.lacking.contains(owner)).then_some(position)
+    }
+
+    /// A backup that an heir has made has such rows only as far as they had been loaded.
+    pub fn has_unaccepted_rows_of(&self, owner: &str) -> bool {
+        self.manifest.incomplete.contains(owner) && !self.manifest.lacking.contains(owner)
+    }
+
+    pub fn has_accepted_rows_of(&self, owner: &str) -> bool {
+        !self.manifest.incomplete.contains(owner) && !self.manifest.lacking.contains(owner)
+    }
+
+    /// A `restore` command for each table of a continuous backup whose gathered copy is incomplete, and cannot be continued.
+    pub fn uncontinued(&self, to: &Target) -> anyhow::Result<BTreeSet<String>> {
+        let (placement, mut commands) = (&to.placement, BTreeSet::new());
+        for gathered in &to.gathered {
+            let Self { url: Some(url), manifest, .. } = self.of(gathered.first()) else { continue };
+            for (owner, (table, &layout)) in
+                gathered.owners().into_iter().flat_map(|it| to.layouts.iter().map(move |t| (it, t)))
+            {
+                let (part, name) = ((layout, owner), placement.owner_name(owner));
+                let key = placement.key_of(Fragment::any_of(part));
+                let is_behind = |&site: &SiteId| {
+                    placement.cut(site, key).is_some_and(|it| it.has_copy && !it.covers(tidemark_base::Position::MAX))
+                };
+                if gathered.sites().iter().any(is_behind)
+                    && !placement.can_be_continued(key)
+                    && to.homes.get(table).is_none_or(|home| home == name)
+                    && let Some(saved) = manifest.tables.iter().find(|it| is_named(&it.name, table))
+                {
+                    let until = manifest.ends.get(name).unwrap_or(&manifest.position);
+                    let (old, new) =
+                        (saved.name.replace('\'', "'\\''"), format!("saved_{}_{}", owner.0, commands.len() + 1));
+                    commands.insert(format!("restore {url} --until {until} --table '{old}' --as {new}"));
+                }
+            }
+        }
+        Ok(commands)
     }
 
     /// The one with the rows of the gathering whose first site that is.
@@ -125,7 +165,7 @@ impl Backup {
         ensure!(
             to.gathered.len() > 1 || to.placement.spec().losses().all(|loss| loss.earlier.is_empty()),
             "all the other rows are loaded, but this folder does not know what an earlier loss has left. Use the folder from which \
-             the last site was removed, or leave out --backup to go on without those rows"
+             the last site was removed, or give {GIVE_UP} and no --backup to go on without those rows"
         );
         Ok(stranded)
     }
@@ -148,8 +188,7 @@ impl Backup {
             say!("Loaded {loaded} writes of {lost} that its copies lacked from the backup.");
         }
         let rise = placement.highest_version_floor().max(Lineage::VERSION_STEP);
-        // A backup that their heir has made has them only as far as they had been loaded.
-        let is_unsure = |owner: &str| place > 0 && self.manifest.incomplete.contains(owner);
+        let is_unsure = |owner: &str| place > 0 && self.has_unaccepted_rows_of(owner);
         let outcome = heirs.wanted().into_iter().try_for_each(|(round, mut wanted)| {
             wanted.retain(|(_, owner)| !is_unsure(owner));
             let own = round.map(|_| to.cluster(self.resume(to, first, round)?.map_err(|advice| anyhow!(advice))?));
@@ -214,7 +253,7 @@ impl Backup {
         ensure!(
             misfits.is_empty(),
             "nothing is loaded, since these tables may have changed after the backup:\n{}\nAfter `SET {USE_UNACCEPTED_ROWS} = on`, \
-             give them their earlier names and columns, or else COPY their rows at the heir and leave out --backup",
+             give them their earlier names and columns, or else COPY their rows at the heir, and give {GIVE_UP} and no --backup",
             misfits.join("\n")
         );
         for table in &waiting {
@@ -237,7 +276,7 @@ impl Backup {
             if unfinished.is_empty() {
                 return self.require_none_renamed(&present.tables, wanted, scratch);
             }
-            let advice = "Mend what they need, or leave out --backup to go on without them";
+            let advice = format!("Mend what they need, or give {GIVE_UP} and no --backup to go on without them");
             ensure!(has_loaded, "all the other rows are loaded, but not these. {advice}.\n{}", rejections.join("\n"));
             waiting = unfinished;
         }
@@ -269,7 +308,7 @@ impl Backup {
         ensure!(
             left.is_empty(),
             "all the other rows are loaded, but these tables have been dropped or renamed:\n{}\nAfter `SET {USE_UNACCEPTED_ROWS} = \
-             on`, give them their earlier names. Or leave out --backup to go on without their rows",
+             on`, give them their earlier names. Or give {GIVE_UP} and no --backup to go on without their rows",
             left.join("\n")
         );
         Ok(())

@@ -10,7 +10,9 @@ use tidemark_base::{
 };
 use tidemark_harness::Topology;
 use tidemark_plan::Cluster;
+use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
+use super::backups::GIVE_UP;
 use super::from_backup::{Backup, Target};
 use super::gathered::Gathered;
 use super::losses::Losses;
@@ -37,6 +39,7 @@ pub struct Job {
     pub backup: Option<Arc<Backup>>,
     /// How a later run names that backup.
     pub backup_options: String,
+    pub gives_up_saved_writes: bool,
     /// What the operator has been told will be kept and lost. `--accept` covers no more than this.
     pub shown: Losses,
 }
@@ -67,7 +70,8 @@ impl Job {
             is_lost,
             gives_up_writes: false,
             backup,
-            backup_options: arguments.backup_options(),
+            backup_options: arguments.backups.options(),
+            gives_up_saved_writes: arguments.backups.give_up_saved_writes,
             shown: Losses::default(),
         };
         let outlook = job.look().await?;
@@ -363,12 +367,24 @@ impl Job {
                 orphans::require_none(&self.folder.endpoints()?, &survivors, &outlook.standing, &losses.older).await?;
             }
         }
+        if self.gives_up_saved_writes {
+            return Ok(());
+        }
         if stranded > 0 {
             bail!(
                 "all the other rows are loaded, but not {stranded} last writes to a table that has been dropped or rewritten since. \
-                 `tidemark restore URL --table` shows its rows. Leave out --backup to go on without them"
+                 `tidemark restore URL --table` shows its rows. Add {GIVE_UP} to go on without them"
             );
         }
+        let uncontinued = self.with_backup(outlook, Backup::uncontinued).await?;
+        let restore = |it: &String| format!("  {}", self.folder.command(it));
+        ensure!(
+            uncontinued.is_empty() || !may_accept,
+            "nothing is accepted, since the backup may have writes that cannot be put on top of the copies that are kept, as when \
+             the site had gone back to an older disk. Put the saved tables beside those, with --key-file if there is one:\n{}\n\
+             Take over what you need after `SET {USE_UNACCEPTED_ROWS} = on`, and then add {GIVE_UP}",
+            Vec::from_iter(uncontinued.iter().map(restore)).join("\n")
+        );
         Ok(())
     }
 

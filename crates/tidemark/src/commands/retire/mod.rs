@@ -9,6 +9,7 @@
 //! retirement, and is removed afterwards. The folder lists both until that is done.
 
 mod appointing;
+mod backups;
 mod from_backup;
 mod gathered;
 pub mod indexes;
@@ -23,18 +24,16 @@ mod request_ids;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use tidemark_base::{Heirs, SiteId, Stage};
+use tidemark_base::{Heirs, Stage};
 
-use self::from_backup::Backup;
-use self::gathered::Gathered;
+use self::backups::Backups;
 use self::job::Job;
 use super::apply::standing::leaders;
-use crate::commands::backup::continuous::copy_ends::{note_copies, note_of_copies};
-use crate::commands::backup::continuous::lost_port::{extract_sites, remove_extracted};
+use crate::commands::backup::continuous::copy_ends::note_of_copies;
+use crate::commands::backup::continuous::lost_port::remove_extracted;
 use crate::local::{Folder, FolderArgument};
 use crate::output::say;
 use crate::survey::Roster;
@@ -66,17 +65,8 @@ pub struct Arguments {
     #[arg(long)]
     lost: bool,
 
-    /// A folder from `tidemark backup` or the URL under `[backup]`, for the rows of a lost site that no other site has a copy of
-    #[arg(long, value_name = "DIR_OR_URL")]
-    backup: Option<PathBuf>,
-
-    /// The key that the backup at that URL is encrypted with
-    #[arg(long, value_name = "FILE", requires = "backup")]
-    key_file: Option<PathBuf>,
-
-    /// Take that backup although it is of another cluster, such as the one that this was restored from, and match its tables by name
-    #[arg(long, requires = "backup")]
-    other_cluster: bool,
+    #[command(flatten)]
+    backups: Backups,
 
     /// Let writers use the lost site's rows that may be incomplete. Until then, only read-only transactions can
     #[arg(long, requires = "yes")]
@@ -94,7 +84,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (lost, live) = sort_out(&folder, arguments.heirs().with_context(unchanged)?).await.with_context(unchanged)?;
     forget_earlier_outages(&folder, &lost).await.with_context(unchanged)?;
     let mut extracted = Extracted { dir: folder.path.clone(), is_kept: lost.is_empty() };
-    let backup = arguments.open_backup(&folder, &lost).await.with_context(unchanged)?;
+    let backup = arguments.backups.open(&folder, &arguments.sites, &lost).await.with_context(unchanged)?;
     let turns =
         [lost.clone()].into_iter().filter(|it| !it.is_empty()).chain(live.into_iter().map(|it| Heirs::from([it])));
     let (mut turns, mut has_begun) = (turns.peekable(), false);
@@ -155,13 +145,6 @@ impl Drop for Extracted {
 }
 
 impl Arguments {
-    /// Each with a space before it.
-    fn backup_options(&self) -> String {
-        let paths = [("backup", &self.backup), ("key-file", &self.key_file)];
-        let given = paths.iter().filter_map(|(name, path)| Some(format!(" --{name} {}", path.as_ref()?.display())));
-        given.chain(self.other_cluster.then(|| " --other-cluster".to_owned())).collect()
-    }
-
     fn heirs(&self) -> anyhow::Result<Heirs> {
         let Self { sites, heir, .. } = self;
         ensure!([1, sites.len()].contains(&heir.len()), "give --heir once for each of the sites, or once for all");
@@ -169,48 +152,6 @@ impl Arguments {
         ensure!(heirs.len() == sites.len(), "a site is named twice");
         ensure!(heir.iter().all(|heir| !heirs.contains_key(heir)), "the heir must be another site of the cluster");
         Ok(heirs)
-    }
-
-    async fn open_backup(&self, folder: &Folder, lost: &Heirs) -> anyhow::Result<Option<Arc<Backup>>> {
-        let named = Vec::from_iter(lost.keys().cloned());
-        let open = |path: &PathBuf| {
-            let backup = Backup::open(path, self.sites.iter(), self.other_cluster)?;
-            if !self.other_cluster {
-                backup.require_same_cluster(folder)?;
-            }
-            anyhow::Ok(backup)
-        };
-        let Some(url) = self.backup.as_ref().and_then(|it| it.to_str()).filter(|it| it.contains("://")) else {
-            // A later run may be given the URL.
-            if !lost.is_empty() && folder.roster()?.cluster.settings.backup.is_some() {
-                note_copies(folder, &named, &job::ask_others(folder, lost).await?.1).await?;
-            }
-            return Ok(self.backup.as_ref().map(open).transpose()?.map(Arc::new));
-        };
-        if lost.is_empty() {
-            return Ok(None);
-        }
-        let standing = job::ask_others(folder, lost).await?.1;
-        let aim = &standing.aim.placement;
-        let extract = async |sites: Vec<SiteId>| {
-            let sites = sites.into_iter().map(|it| aim.site_name(it).to_owned()).collect();
-            let path = extract_sites((url, self.key_file.clone()), folder, sites, named.clone(), &standing).await?;
-            path.as_ref().map(open).transpose()
-        };
-        // Every site whose rows are unaccepted is read, named or not, together with those that it is gathered with.
-        let mut sites = Vec::from_iter(named.iter().filter_map(|it| aim.site_named(it)).chain(aim.sealed_sites()));
-        // A removal gives up a gathering that is under way.
-        sites.extend(standing.in_force.placement.sealed_sites());
-        if sites.is_empty() {
-            sites.extend(aim.spec().losses().map(|loss| loss.site));
-        }
-        let Some(mut backup) = extract(sites.clone()).await? else { return Ok(None) };
-        for earlier in Gathered::all(folder, &standing.in_force.placement) {
-            if !sites.contains(&earlier.first()) {
-                backup.earlier.extend(extract(earlier.sites()).await?.map(|it| (earlier.first(), it)));
-            }
-        }
-        Ok(Some(Arc::new(backup)))
     }
 }
 

@@ -12,6 +12,7 @@ use tidemark_sql::literal;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tokio::runtime::Runtime;
 
+use super::backups::GIVE_UP;
 use super::from_backup::{Backup, Target, is_named, is_same};
 use super::lost_heirs::LostHeirs;
 use crate::commands::backup::manifest::{Manifest, State};
@@ -28,7 +29,7 @@ impl Backup {
                 ensure!(
                     !Runtime::new()?.block_on(self.seems_loaded(to, place))?,
                     "nothing is loaded, since rows of {} may have been loaded from another folder, and mended since. Use that folder, \
-                     or copy its files retire-* to this one. If that run had loaded all, you can leave out --backup instead. To load \
+                     or copy its files retire-* to this one. If that run had loaded all, you can give {GIVE_UP} and no --backup instead. To load \
                      them afresh, delete them at the heir after `SET {USE_UNACCEPTED_ROWS} = on`, and make the empty file {}",
                     to.placement.site_name(first),
                     mark.display()
@@ -53,7 +54,7 @@ impl Backup {
                     continue;
                 }
                 // What a lost heir had written comes only with its continuous backup.
-                if round.is_some() && self.earlier.contains_key(&first) {
+                if round.is_some() && self.url.is_some() && self.earlier.contains_key(&first) {
                     return Ok(true);
                 }
                 let mut heir = Writer::new(endpoints.direct(&to.survivors.writers(&owner)[0])?, 0);

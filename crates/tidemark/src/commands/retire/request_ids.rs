@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Doubt, Fragment, LayoutId, OwnerId, Placement, Position, Provenance, SiteId};
+use tidemark_base::{Doubt, Fragment, Placement, Position, Provenance, SiteId};
 
 use super::from_backup::{Backup, Target};
 use super::gathered::Part;
@@ -32,7 +32,7 @@ impl Backup {
                         Some(Provenance { site: *site, parts: parts.clone(), position, doubt }),
                     ));
                 }
-                let doubt = |it: &Provenance| it.doubt.or_else(|| backup.doubt_at_first(it, placement));
+                let doubt = |it: &Provenance| it.doubt.or_else(|| Self::doubt_at_first(it, placement));
                 Some(Provenance::replace(record, |it| Some(Provenance { doubt: doubt(&it), ..it })))
             };
             requests::restore(&backup.manifest, &backup.path, Some(&owners), Some(&mark), &mut cluster)?;
@@ -41,7 +41,7 @@ impl Backup {
         Ok(())
     }
 
-    fn doubt_at_first(&self, provenance: &Provenance, placement: &Placement) -> Option<Doubt> {
+    fn doubt_at_first(provenance: &Provenance, placement: &Placement) -> Option<Doubt> {
         let is_inherited = is_long_gone(provenance.site, placement);
         let has_no_copy = |&part: &Part| {
             let key = placement.key_of(Fragment::any_of(part));
@@ -49,22 +49,7 @@ impl Backup {
             placement.cut(provenance.site, part).is_some_and(|cut| !cut.has_copy)
                 || losses.any(|loss| loss.holders.get(&key).is_some_and(Vec::is_empty))
         };
-        match self.is_left_behind(provenance, placement) {
-            true => Some(Doubt::ForGood),
-            false => provenance.parts.iter().any(has_no_copy).then_some(Doubt::UntilLoaded),
-        }
-    }
-
-    /// Whether a copy that passes for whole may lack one of its writes.
-    fn is_left_behind(&self, Provenance { site, parts, position, .. }: &Provenance, placement: &Placement) -> bool {
-        let key = |part| placement.key_of(Fragment::any_of(part));
-        self.manifest.left_behind.iter().any(|(lost, layout, owner, from)| {
-            let part = (LayoutId(*layout), OwnerId(*owner));
-            *lost == site.0
-                && parts.iter().any(|&it| key(it) == key(part))
-                && placement.cut(*site, part).is_none_or(|cut| cut.covers(Position::MAX))
-                && *position >= from.parse().ok()
-        })
+        provenance.parts.iter().any(has_no_copy).then_some(Doubt::UntilLoaded)
     }
 
     /// Comes after the rows of the lost `sites`. `torn` are the transactions of which a last write was left out. `is_loaded` says
@@ -88,8 +73,7 @@ impl Backup {
             if presumed.contains_key(owner) && !record.is_empty() && Provenance::of(record).is_none() {
                 return Some(Provenance::set(record, None));
             }
-            let provenance =
-                Provenance::of(record).filter(|it| it.doubt.is_none() && !self.is_left_behind(it, placement));
+            let provenance = Provenance::of(record).filter(|it| it.doubt.is_none());
             let Provenance { site, parts, position, .. } = provenance?;
             let is_inherited = is_long_gone(site, placement)
                 && parts.iter().any(has_no_copy)

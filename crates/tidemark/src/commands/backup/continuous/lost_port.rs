@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tidemark_archive::{Bucket, Inventory};
-use tidemark_base::{Format, Fragment, LayoutId, OwnerId, Placement, Position, SiteId};
+use tidemark_base::{Format, Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Withheld};
 
 use super::copy_ends::{Parts, Stalled, note_copies, noted};
 use super::extract::{Wanted, extract};
@@ -63,33 +63,32 @@ pub async fn extract_sites(
         // A site that is joining cannot begin to save before the retirement has gathered the rows.
         survivors.retain(|it| !is_changing || end_of(it).is_some());
         let (mut lost, mut with_request_ids) = (BTreeMap::new(), true);
-        let (mut last_writes, mut ahead_of_copies, mut left_behind) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+        let (mut last_writes, mut ahead_of_copies) = (BTreeMap::new(), BTreeSet::new());
+        let is_removing = sites.iter().any(|it| aim.site_named(it).is_some());
         for name in &sites {
             let saved = end_of(name).with_context(|| format!("{url} has nothing from this cluster's {name}"))?;
             let site = aim.site_ever_named(name).context("there is no such site")?;
             let (copies, parts) = noted(&dir, name).unzip();
             // Before format 11 no id can be left in doubt.
             with_request_ids &= copies.is_some() || may_close;
-            let (least, furthest) = ends_of_copies(name, saved, (copies.as_deref(), parts.as_ref()), end_of);
-            let end_of_part = |part @ (layout, owner): (LayoutId, OwnerId)| match &parts {
-                _ if has_no_copy(&aim, site, part) => Position::MAX,
-                Some(ends) => *ends.get(&part).or(ends.get(&(layout.unless_named(), owner))).unwrap_or(&Position::MAX),
-                None => Position::MIN,
-            };
+            let least = least_end_of_copies(name, saved, (copies.as_deref(), parts.as_ref()), end_of);
+            let ends_of_part = |part| ends_of_part(&aim, site, parts.as_ref(), part);
             let writes = LastWrites { placement: &aim, site, between: (least, saved) };
-            let ahead = writes.beyond(&inventory, parts.iter().flatten().map(|(&part, _)| part), end_of_part)?;
-            let stays_closed = |part| match aim.has_site(site) || aim.can_be_continued(part) {
-                true => may_close,
-                false => aim.spec().losses().any(|loss| loss.outrun.contains(&aim.key_of(Fragment::any_of(part)))),
+            let ahead = writes.beyond(&inventory, parts.iter().flatten().map(|(&part, _)| part), ends_of_part)?;
+            let stays_closed = |part| {
+                let (fragment, key) = (Fragment::any_of(part), aim.key_of(Fragment::any_of(part)));
+                // A removal closes what the backup outruns, also among the rows that are sealed already.
+                may_close && is_removing
+                    || aim.withheld(fragment) == Some(Withheld::Unaccepted)
+                    || aim.spec().losses().any(|loss| loss.outrun.contains(&key))
             };
             let (closed, open): (Vec<_>, Vec<_>) = ahead.into_iter().partition(|&(part, _)| stays_closed(part));
-            // Or else the rows without a copy would have later transactions than a copy that is open.
-            let position = if open.iter().all(|&(_, (_, last))| last <= furthest) { saved } else { furthest };
+            // No transaction is loaded of which an open copy lacks its part.
+            let position = open.iter().fold(saved, |position, &(_, whole)| position.min(whole));
             if position < saved {
                 warn_of_rest(name, (position, saved), may_close);
             }
             ahead_of_copies.extend(closed.iter().map(|(part, _)| aim.owner_name(part.1).to_owned()));
-            left_behind.extend(open.iter().map(|((layout, owner), it)| (site.0, layout.0, owner.0, it.0.to_string())));
             last_writes.insert(name, LastWrites { between: (least, position), ..writes });
             lost.insert(name.clone(), position);
         }
@@ -111,7 +110,7 @@ pub async fn extract_sites(
             manifest.last_writes.insert(name.clone(), (file, after.to_string()));
             manifest.gaps.extend(gap);
         }
-        (manifest.ahead_of_copies, manifest.left_behind) = (ahead_of_copies, left_behind);
+        manifest.ahead_of_copies = ahead_of_copies;
         manifest.seal(&out)?;
         Ok(Some(out))
     };
@@ -135,25 +134,41 @@ fn warn_of_rest(name: &str, (position, saved): (Position, Position), may_close: 
          loaded, since {}. `tidemark restore URL --table` shows the rest.",
         shown(saved),
         shown(position),
-        if may_close { "the first run had no --backup URL" } else { "the cluster has yet to be upgraded" }
+        if may_close { "the first run did not read it" } else { "the cluster has yet to be upgraded" }
     );
 }
 
-/// Where the copies of the lost site `name` end at the least, and at the survivor that has got furthest.
-fn ends_of_copies(
+/// Where the copies of the lost site `name` end at the least.
+fn least_end_of_copies(
     name: &String,
     saved: Position,
     (copies, parts): (Option<&[Vec<Stalled>]>, Option<&Parts>),
     end_of: impl Fn(&String) -> Option<Position>,
-) -> (Position, Position) {
+) -> Position {
     // An earlier release does not tell a group's writers apart. Its copy is taken to end where the first of them did.
     let is_own = |(writers, _): &&Stalled| writers.iter().min_by_key(|it| end_of(it)) == Some(name);
     let end_at = |of_node: &Vec<Stalled>| of_node.iter().filter(is_own).map(|it| it.1.min(saved)).min();
     let ends = BTreeSet::from_iter(copies.into_iter().flatten().filter_map(end_at));
-    let furthest = ends.last().copied().filter(|&it| it != Position::MIN).unwrap_or(saved);
     let known = parts.into_iter().flatten().map(|(_, end)| end).filter(|&&it| it != Position::MIN);
-    let least = known.chain(&ends).fold(if parts.is_some() { saved } else { Position::MIN }, |one, &it| one.min(it));
-    (least, furthest)
+    known.chain(&ends).fold(if parts.is_some() { saved } else { Position::MIN }, |one, &it| one.min(it))
+}
+
+/// By lane: how far the best copy of `part` is sure to have the writes of the `lost` site, by the `noted` ends and by the gathering.
+fn ends_of_part(
+    placement: &Placement,
+    lost: SiteId,
+    noted: Option<&Parts>,
+    part: (LayoutId, OwnerId),
+) -> [Position; 2] {
+    let noted = match noted {
+        _ if has_no_copy(placement, lost, part) => Position::MAX,
+        Some(ends) => *ends.get(&part).or(ends.get(&(part.0.unless_named(), part.1))).unwrap_or(&Position::MAX),
+        None => Position::MIN,
+    };
+    let key = placement.key_of(Fragment::any_of(part));
+    let whole = placement.spec().losses().find(|it| it.site == lost && it.is_whole(key));
+    let gathered = whole.and_then(|loss| loss.ends.as_ref()?.get(&loss.source(key)?)?.last_updates.0);
+    gathered.map_or([noted; 2], |ends| ends.map(|it| it.max(noted)))
 }
 
 /// Whether that is known since the removal of the `lost` site, or no longer matters.

@@ -4,6 +4,7 @@ use std::fs::File;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_archive::Bucket;
+use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tidemark_sql::{TableParts, qualified_name};
 
 use super::extract::{Wanted, extract};
@@ -36,8 +37,8 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
         let is_closed = cluster.can_close_tables()?;
         let close = if is_closed { format!("; {}", table.closing_statement(true)) } else { String::new() };
         cluster.define(&format!("{}{close}", parts.create))?.with_context(|| format!("cannot make {new}"))?;
-        let loaded =
-            cluster.load(&table, &parts, table.copy_statement(), File::open(scratch.join(&table.file))?, false);
+        let statement = format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement());
+        let loaded = cluster.load(&table, &parts, statement, File::open(scratch.join(&table.file))?, false);
         let loaded = loaded.with_context(|| format!("{new} has only some of the rows; drop it, and run this again"))?;
         if is_closed {
             cluster
