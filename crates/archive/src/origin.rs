@@ -67,7 +67,7 @@ impl Origin {
         self.now().has_left_home
     }
 
-    pub(crate) fn has_saved_to(&self, url: &str) -> bool {
+    pub fn has_saved_to(&self, url: &str) -> bool {
         self.now().saved_to.as_deref() == Some(url)
     }
 

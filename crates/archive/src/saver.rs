@@ -19,8 +19,8 @@ const OBJECT_BYTES: usize = 4 << 20;
 const READ_BYTES: usize = 256 << 10;
 /// How often `head` is written and read, at most. A base that has failed waits as long.
 const HEAD_INTERVAL: Duration = Duration::from_secs(5);
-/// A leader writes `head` at once, so a follower that has not found it so many times in a row does not see the leader's store.
-const MISSES_MAX: u32 = 3;
+/// A leader writes `head` at once, so a follower that has not found it for so long does not see the leader's store.
+const HEADLESS_MAX: Duration = Duration::from_secs(10);
 const RESUME: &str = "`tidemark backup --resume`";
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -60,8 +60,8 @@ pub struct Saver {
     tenure: Option<Tenure>,
     /// The last that was found to end in a gap. An idle site finds that again until it has something to save.
     broken_chain: Option<Chain>,
-    /// How often in a row it has found no `head` as a follower.
-    misses: u32,
+    /// Since when it has found no `head` as a follower.
+    headless_since: Option<Instant>,
     /// The last that was found to have writes which this node's folder lacks.
     further_chain: Option<Chain>,
     base: Option<JoinHandle<anyhow::Result<(Chain, Coverage)>>>,
@@ -107,7 +107,7 @@ impl Saver {
             head_due: Instant::now(),
             tenure: None,
             broken_chain: None,
-            misses: 0,
+            headless_since: None,
             further_chain: None,
             base: None,
             base_failure: None,
@@ -127,12 +127,12 @@ impl Saver {
 
     fn follow(&mut self) -> anyhow::Result<()> {
         (self.tenure, self.base_failure, self.status.needs_base) = (None, None, false);
-        if self.head_due <= Instant::now() {
+        if self.head_due <= Instant::now() || !self.job.source.origin().has_saved_to(&self.job.settings.to) {
             let head = self.job.head()?;
             self.needed_from = head.as_ref().map_or(LogIndex(0), |head| head.segment.last);
             let Job { source, settings, .. } = &*self.job;
-            self.misses = if head.is_some() { 0 } else { self.misses.saturating_add(1) };
-            if head.is_some() || self.misses == MISSES_MAX {
+            if head.is_some() || self.headless_since.get_or_insert_with(Instant::now).elapsed() > HEADLESS_MAX {
+                self.headless_since = None;
                 source.origin().note_saving_to(&settings.to);
             }
             if let Some(Head { segment, .. }) = head

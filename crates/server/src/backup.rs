@@ -40,10 +40,11 @@ pub struct Backup {
 }
 
 /// Call it before the node stops. A site that has handed over its rows may never run again, and so saves its last writes now.
+/// A node that has yet to see its site's first save looks once more, so that it can tell a bare mount point when it is back.
 pub async fn save_last_writes() {
     let is_idle = |it: &Backup| it.view().is_some_and(|view| view.plan().placement.is_retired(it.config.node.site));
     let (done, outcome) = oneshot::channel();
-    if RUNNING.get().is_some_and(|it| is_idle(it) && it.hurry.send(done).is_ok()) {
+    if RUNNING.get().is_some_and(|it| (is_idle(it) || it.awaits_first_save()) && it.hurry.send(done).is_ok()) {
         let _ = tokio::time::timeout(LAST_STEP_PATIENCE, outcome).await;
     }
 }
@@ -106,7 +107,8 @@ impl Backup {
                 continue;
             };
             saver.take_if(|it| Some(it.settings()) != settings.as_ref());
-            let interval = settings.as_ref().map_or(LOOK_INTERVAL, |it| it.every);
+            let every = settings.as_ref().map_or(LOOK_INTERVAL, |it| it.every);
+            let interval = if self.awaits_first_save() { every.min(LOOK_INTERVAL) } else { every };
             if saver.is_none() || waiting.is_some() || stepped_at.is_none_or(|at| at.elapsed() >= interval) {
                 let began = *stepped_at.insert(Instant::now());
                 let status = settings.map(|settings| {
@@ -125,7 +127,7 @@ impl Backup {
                 if std::mem::replace(&mut needed, needs) != needs {
                     self.mailbox.post(Event::Input(Input::BackupNeeds(needs)));
                 }
-                let due = status.as_ref().map(|_| began + interval);
+                let due = status.as_ref().map(|_| began + every);
                 self.report(status);
                 *self.due.lock() = due;
             }
@@ -133,6 +135,12 @@ impl Backup {
             drop(waiting);
             waiting = hurried.recv_timeout(interval.saturating_sub(waited).min(LOOK_INTERVAL)).ok();
         }
+    }
+
+    fn awaits_first_save(&self) -> bool {
+        let is_new =
+            |view: Arc<View>| view.plan().settings.backup.as_ref().is_some_and(|it| !self.origin.has_saved_to(&it.to));
+        self.view().is_some_and(is_new)
     }
 
     fn report(&self, status: Option<BackupStatus>) {

@@ -36,7 +36,8 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
     first, second = version(), version()
     # A rehearsal is the quickest way to a second chain. A gap begins one too.
     try:
-        await_saved(url, write(up(copy)["A"], "rehearsal"))
+        rehearsal = write(up(copy)["A"], "rehearsal")
+        must(copy, "backup", "--resume"), await_saved(url, rehearsal)
     finally:
         tidemark(copy, "down")
     write(up(folder)["A"], "second")

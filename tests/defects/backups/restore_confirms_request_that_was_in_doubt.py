@@ -35,7 +35,19 @@ with store() as (_, url), tempfile.TemporaryDirectory() as tmp:
         sql(c, BOOK.format(2)), await_copy("A", "kept", 2)
         must(folder, "backup", f"{tmp}/of-port", "--without", "B")
         must(folder, "fault", "kill", "C"), must(folder, "fault", "start", "B")
-        must(folder, "retire", "C", "--heir", "A", "--backup", f"{tmp}/of-port", "--yes", "--lost", "--accept")
+        must(
+            folder,
+            "retire",
+            "C",
+            "--heir",
+            "A",
+            "--backup",
+            f"{tmp}/of-port",
+            "--yes",
+            "--lost",
+            "--accept",
+            "--give-up-saved-writes",
+        )
         seen = [repeats(sites["A"])]
         must(folder, "backup", f"{tmp}/of-heir")
         sql(a := connect(sites["A"]), "INSERT INTO kept VALUES ('A', 0)")

@@ -8,6 +8,7 @@ Right outcome: every position restores the heir's value. The control is the posi
 """
 
 import contextlib
+import signal
 import socket
 import subprocess
 import tomllib
@@ -63,6 +64,7 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
         port = subprocess.Popen([word.replace("resolved-cluster", "own") for word in command], stderr=subprocess.DEVNULL)
         stack.callback(port.wait), stack.callback(port.kill)
         patiently(sites["P"], "SELECT 1") or not_staged("P does not start")
+        port.send_signal(signal.SIGUSR2)  # As `tidemark resume` does, which its operator should not have run.
         await_segment("P")
         # So the port's segment is the first that ends after these sales.
         with store_down_for(path, "H"), store_down_for(path, "K"):

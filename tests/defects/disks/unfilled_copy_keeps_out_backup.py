@@ -35,7 +35,7 @@ with store() as (_, url), cluster(CLUSTER % url, "--memory", "256") as (folder, 
     if "control" not in sys.argv:
         shutil.rmtree(disk), shutil.move(f"{folder}/old", disk)
     must(folder, "fault", "start", "A"), patiently(sites["A"], "SELECT 1"), time.sleep(5)
-    backup = ["--backup", url if "url" in sys.argv else monday]
+    backup = ["--backup", url] if "url" in sys.argv else ["--backup", monday, "--give-up-saved-writes"]
     retire = ["retire", "B", "--heir", "A", "--yes", *backup]
     done = must(folder, *retire, "--lost")
     if "--accept" in done.stdout:

@@ -28,7 +28,8 @@ def repeat_after_loss(kind):
         else:
             await_bases(url, connect(sites["X"]), "UPDATE slots SET sold = sold WHERE port = 'G'")
         must(folder, "fault", "kill", "X")
-        must(folder, "retire", "X", "--heir", "H", "--backup", url, "--yes", "--lost", "--accept")
+        backup = ["--backup", url, *["--give-up-saved-writes"] * (kind == "folder")]
+        must(folder, "retire", "X", "--heir", "H", *backup, "--yes", "--lost", "--accept")
         return patiently(sites["H"], SELL), patiently(sites["H"], "SELECT sold FROM slots WHERE port = 'G'")
 
 
