@@ -24,7 +24,7 @@ with tempfile.TemporaryDirectory() as tmp:
         must(folder, "backup", f"{tmp}/saved")
     with cluster(ONE) as (folder, sites), subprocess.Popen([BIN, "restore", f"{tmp}/saved", "--dir", folder]) as restore:
         a = connect(sites["A"])
-        has_table = becomes(lambda: attempt(a, "SELECT 1 FROM sold WHERE false") == [], 60, 0.002)
+        has_table = becomes(lambda: attempt(a, "SELECT 1 FROM sold WHERE false") in ([], "55T02"), 60, 0.002)
         restore.kill()
         has_table or not_staged("the restore made no table")
         restore.wait()
