@@ -10,6 +10,7 @@ mod out_folder;
 mod output;
 mod page;
 mod release;
+mod risks;
 mod source;
 mod sql;
 mod survey;

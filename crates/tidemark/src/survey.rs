@@ -113,7 +113,8 @@ impl Roster {
             let [certificate, key] = ADMINISTRATOR_FILES.map(|name| escape_path(&file.with_file_name(name)));
             let identity =
                 if self.has_certificate { format!("&sslcert={certificate}&sslkey={key}") } else { String::new() };
-            format!("?sslmode=verify-full&sslrootcert={}{identity}", escape_path(file))
+            // Without the binding, libpq gives the password itself to a captured node that asks for it.
+            format!("?sslmode=verify-full&channel_binding=require&sslrootcert={}{identity}", escape_path(file))
         };
         let tls = self.authority_file.as_ref().map(tls).unwrap_or_default();
         format!("postgresql://{}:{}@{}/tidemark{tls}", escape(client_user), escape(client_password), hosts.join(","))

@@ -292,7 +292,7 @@ fn a_local_cluster_keeps_tls_when_it_is_resumed_and_binds_logins_to_it() {
     cluster.run(&format!("{} --tls", up()));
     cluster.run("down");
     cluster.run(&up());
-    assert!(cluster.dsn("A").contains("sslmode=verify-full"));
+    assert!(cluster.dsn("A").contains("sslmode=verify-full&channel_binding=require"));
     let endpoints = Endpoints::read(&cluster.path("data/endpoints.json")).unwrap();
     await_value(
         &endpoints.direct("C").unwrap(),
@@ -302,8 +302,7 @@ fn a_local_cluster_keeps_tls_when_it_is_resumed_and_binds_logins_to_it() {
     await_value(&endpoints.direct("A").unwrap(), "SELECT count(*) FROM notes", "1");
 
     let mut psql = Command::new("/usr/lib/postgresql/15/bin/psql");
-    let bound =
-        psql.args(["-X", &format!("{}&channel_binding=require", cluster.dsn("A")), "-c", "SHOW server_version"]);
+    let bound = psql.args(["-X", &cluster.dsn("A"), "-c", "SHOW server_version"]);
     let bound = bound.output().unwrap();
     assert!(bound.status.success(), "{}", String::from_utf8_lossy(&bound.stderr));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::local::{FolderArgument, Interrupted, Launch, Running, until_interrupted};
 use crate::output::{note, say};
+use crate::risks::AcceptedRisks;
 use crate::source::Source;
 
 #[derive(clap::Args)]
@@ -42,12 +43,20 @@ pub struct Arguments {
     /// Give up if a site does not serve within this time
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout: u64,
+
+    #[command(flatten)]
+    risks: AcceptedRisks,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let cluster = arguments.cluster.as_deref().map(Source::read).transpose()?;
+    if let Some(source) = &cluster {
+        let earlier = arguments.folder.open().and_then(|folder| Source::read(&folder.cluster_file())?.cluster());
+        arguments.risks.check_backup(&source.cluster()?, earlier.ok().as_ref())?;
+    }
     let launch = Launch {
         dir: arguments.folder.dir,
-        cluster: arguments.cluster.as_deref().map(Source::read).transpose()?,
+        cluster,
         schema: arguments.schema.as_deref().map(Source::read).transpose()?,
         memory_mib: arguments.memory,
         owner_pid: arguments.stop_with,

@@ -80,6 +80,7 @@ impl Cluster {
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
         command.args(words.split_whitespace()).current_dir(self.folder.path()).env("TIDEMARK_DIR", "data");
+        command.env("TIDEMARK_ACCEPT_RISK", "no-spare-copy,small-memory,unencrypted-backup");
         command
     }
 

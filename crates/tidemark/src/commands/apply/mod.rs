@@ -21,6 +21,7 @@ use self::standing::Standing;
 use self::target::Target;
 use crate::local::{Folder, FolderArgument};
 use crate::output::{note, say};
+use crate::risks::AcceptedRisks;
 use crate::source::Source;
 use crate::survey::Roster;
 
@@ -44,6 +45,9 @@ pub struct Arguments {
     /// Stop waiting, and fail, after this long. The change itself goes on
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u64>,
+
+    #[command(flatten)]
+    risks: AcceptedRisks,
 }
 
 const STEPS: &str = "\
@@ -61,6 +65,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let roster = folder.roster()?;
     let (standing, mut target) = match source.zip(cluster) {
         Some((source, cluster)) => {
+            arguments.risks.check_backup(&cluster, Some(&roster.cluster))?;
             let standing = Standing::ask(&folder, &with_admin_sites_of(&cluster, folder.roster()?)).await?;
             let target = Target::new(cluster, &folder, &roster, &standing, arguments.dry_run);
             let target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;

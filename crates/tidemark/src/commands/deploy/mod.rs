@@ -17,6 +17,7 @@ use self::keys::{KEY_FILES, Keys, Step};
 use crate::local::{Folder, Lock, Wanted, new_cluster_id, refuse_earlier_release};
 use crate::out_folder;
 use crate::output::{note, say};
+use crate::risks::AcceptedRisks;
 use crate::source::Source;
 use crate::survey::{Member, NODES_AUTHORITY_FILE, Roster};
 
@@ -50,6 +51,9 @@ pub struct Arguments {
     unchecked: bool,
 
     #[command(flatten)]
+    risks: AcceptedRisks,
+
+    #[command(flatten)]
     flags: Flags,
 }
 
@@ -61,7 +65,7 @@ struct Flags {
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
 
-    /// Each node's memory budget [at first: 4096]
+    /// Each node's memory budget, of at least 1280 [at first: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 30))]
     memory: Option<u64>,
 
@@ -124,6 +128,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             file.display()
         );
     }
+    let earlier_memory = Flags::default().or_remembered(&home.join("flags.json"))?.memory;
     let mut flags = arguments.flags.or_remembered(&home.join("flags.json"))?;
     // Only here, since `apply` gives no certificate to the operator of a cluster from an earlier release.
     flags.administrator_certificates.get_or_insert(true);
@@ -138,6 +143,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Nothing is written for a file that lacks addresses.
     Roster::new(cluster.clone(), Secrets::generate(), None)?;
     check_admin_sites(&source, &cluster, is_new)?;
+    if is_new {
+        arguments.risks.check_spare_copy(&cluster)?;
+    }
+    flags.memory.filter(|&mib| Some(mib) != earlier_memory).map_or(Ok(()), |mib| arguments.risks.check_memory(mib))?;
+    let earlier = (!is_empty).then(|| Source::read(&home.join("cluster.toml"))?.cluster()).transpose()?;
+    arguments.risks.check_backup(&cluster, earlier.as_ref())?;
     let is_plain_name = |role: &&String| Path::new(role).file_name().is_some_and(|name| name == role.as_str());
     if let Some(role) = arguments.administrators.iter().find(|role| !is_plain_name(role)) {
         bail!("the role `{role}` cannot be the name of a folder");
