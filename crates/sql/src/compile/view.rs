@@ -61,6 +61,8 @@ impl Compiler<'_> {
             if let Some(sequence) = self.catalog.sequence(&candidate)? {
                 self.bind(|| Binding::Relation(sequence.serial));
                 self.unit.reads_sequences = true;
+                let reading = Requirement::new(Privilege::Select, "sequence", &sequence.name, &sequence.grants);
+                self.unit.requirements.push(reading);
                 let generator = Generator::Sequence(Arc::new(sequence));
                 let columns = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
                 let source = Source::Function { generator, arguments: vec![], ordinality: false };

@@ -1,6 +1,8 @@
 //! `GRANT` and `REVOKE` on tables, views, sequences and functions, and `ALTER FUNCTION`, which bears on what a grant allows.
 
+use crate::catalog::Sequence;
 use std::collections::BTreeSet;
+use tidemark_base::Format;
 
 use super::{function, missing};
 use crate::Tag;
@@ -26,16 +28,29 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
         change(&mut function.grants);
         function.is_revoked_from_public |= !grant.is_grant && roles.contains(&EVERY_ROLE);
     };
+    let change_sequence = |mut sequence: Sequence, catalog: &mut Catalog| -> Result {
+        // The last release would take it for a grant to write.
+        if grant.is_grant && grant.privileges.contains(&Privilege::Select) && catalog.access.format() < Format::TWELVE {
+            return Err(
+                unsupported("granting SELECT on a sequence in this format", "Run `tidemark upgrade` first.").into()
+            );
+        }
+        change(&mut sequence.grants);
+        Ok(catalog.put_sequence(sequence)?)
+    };
     match &grant.on {
         GrantedOn::Relations(names) => {
             for name in names {
                 let found = catalog.locate(name)?;
                 let found = found.ok_or_else(|| missing(sqlstate::UNDEFINED_TABLE, "relation", &name.name))?;
-                if catalog.sequence(&found)?.is_some() && (!grant.is_grant || grant.privileges != [Privilege::Select]) {
-                    let hint = "Every role may read every sequence, and setval takes a role in tidemark_writer.";
-                    return Err(unsupported("changing this privilege on a sequence", hint).into());
+                match catalog.sequence(&found)? {
+                    Some(sequence) if grant.privileges == [Privilege::Select] => change_sequence(sequence, catalog)?,
+                    Some(_) => {
+                        let hint = "Write ON SEQUENCE, with SELECT or USAGE. setval takes a role in tidemark_writer.";
+                        return Err(unsupported("changing this privilege on a sequence", hint).into());
+                    }
+                    None => change_relation(&found, change, catalog)?,
                 }
-                change_relation(&found, change, catalog)?;
             }
         }
         GrantedOn::RelationsIn(schemas) => {
@@ -63,16 +78,13 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
                 let found = catalog.locate(name)?;
                 let found = found.ok_or_else(|| missing(sqlstate::UNDEFINED_TABLE, "relation", &name.name))?;
                 let other = || fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{}\" is not a sequence", name.name));
-                let mut sequence = catalog.sequence(&found)?.ok_or_else(other)?;
-                change(&mut sequence.grants);
-                catalog.put_sequence(sequence)?;
+                change_sequence(catalog.sequence(&found)?.ok_or_else(other)?, catalog)?;
             }
         }
         GrantedOn::SequencesIn(schemas) => {
             require_schemas(schemas, catalog)?;
-            for mut sequence in catalog.sequences()?.into_iter().filter(|sequence| is_in(&sequence.name, schemas)) {
-                change(&mut sequence.grants);
-                catalog.put_sequence(sequence)?;
+            for sequence in catalog.sequences()?.into_iter().filter(|sequence| is_in(&sequence.name, schemas)) {
+                change_sequence(sequence, catalog)?;
             }
         }
         GrantedOn::Schemas(schemas) => require_schemas(schemas, catalog)?,
@@ -103,7 +115,7 @@ pub fn note_write_grants(catalog: &mut Catalog) -> Result {
         writers.extend(table.grants.iter().filter(|(privilege, _)| privilege.changes_rows()).map(|(_, role)| role));
     }
     for sequence in catalog.sequences()? {
-        writers.extend(sequence.grants.iter().map(|(_, role)| role));
+        writers.extend(sequence.grants.iter().filter(|(privilege, _)| privilege.changes_rows()).map(|(_, role)| role));
     }
     for function in catalog.all_functions()?.iter().filter(|function| function.is_definer && function.volatile) {
         if function.grants.iter().any(|(_, role)| !writers.contains(&role)) && may_have_effects(function, catalog)? {
@@ -146,15 +158,12 @@ fn serial_of(name: &str, grant: &Grant, founder: &str, catalog: &mut Catalog) ->
     }
 }
 
-/// `GRANT ... ON TABLE` may name a sequence, but only for `SELECT`, which every role has.
 fn change_relation(name: &str, change: impl Fn(&mut Grants), catalog: &mut Catalog) -> Result {
     if let Some(mut view) = catalog.view(name)? {
         change(&mut view.grants);
         Ok(catalog.put_view(view)?)
     } else if catalog.table(name)?.is_some() {
         catalog.change_table(name, |table| change(&mut table.grants))
-    } else if catalog.sequence(name)?.is_some() {
-        Ok(())
     } else {
         Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{name}\" is an index")).into())
     }

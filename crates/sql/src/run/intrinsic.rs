@@ -101,6 +101,12 @@ impl<'run> Machine<'run> {
         offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
     }
 
+    /// Whether the listings of all sequences show its counter, which tells how much has been sold.
+    pub fn may_list_counter(&self, sequence: &Sequence) -> bool {
+        self.grantee
+            .is_none_or(|it| [Privilege::Select, Privilege::Usage].iter().any(|&one| it.has(one, &sequence.grants)))
+    }
+
     pub fn counter_in_row(&mut self, sequence: &Sequence) -> Result<Counter> {
         let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
         let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
@@ -111,6 +117,9 @@ impl<'run> Machine<'run> {
     pub fn sequence_blocks(&mut self, offer: Offer<'_, 'run>) -> Result {
         let site = self.access.site();
         for sequence in Catalog::new(self.access).sequences()? {
+            if !self.may_list_counter(&sequence) {
+                continue;
+            }
             let own = sequence.undrawn(site, self.shown_counter(&sequence)?);
             let (name, placement) = (Value::text(written_name(&sequence.name)), self.access.placement());
             let own = own.into_iter().map(|block| (Value::text(placement.site_name(site)), block));

@@ -27,6 +27,7 @@ impl<'run> Machine<'run> {
             if let Some((at, _)) = counter_column
                 && let [Value::Text(schema), Value::Text(name), ..] = &row[..]
                 && let Some(sequence) = Catalog::new(self.access).sequence(&full_name(schema, name))?
+                && self.may_list_counter(&sequence)
             {
                 let counter = self.counter_in_row(&sequence)?;
                 copy[at] = if counter.is_called { counter.value.into() } else { Value::Null };

@@ -295,8 +295,7 @@ impl Functions {
         });
         add("has_sequence_privilege", plain, |objects, a| {
             let relation = objects.relation(named_or_numbered(objects, Regclass, &a[a.len() - 2])?);
-            let mut grants = relation.map(|relation| relation.grants.clone()).unwrap_or_default();
-            grants.set(Privilege::Select, EVERY_ROLE, true);
+            let grants = relation.map(|relation| relation.grants.clone()).unwrap_or_default();
             has_privilege(objects, a, 1, Some(&grants))
         });
         add("has_type_privilege", plain, |objects, a| {

@@ -45,21 +45,24 @@ fn privilege(pg::AccessPriv { priv_name, cols }: &pg::AccessPriv, possible: &[Pr
     })
 }
 
-/// Only `USAGE` is kept. Every role may read every sequence, and `setval` goes by groups.
+/// `setval` goes by groups, so `UPDATE` cannot be granted.
 fn on_sequences(written: &pg::GrantStmt, is_all: bool) -> Checked<Grant> {
     let pg::GrantStmt { is_grant, objects, privileges, grantees, .. } = written;
     let asked = each!(privileges, AccessPriv).collect::<Checked<Vec<_>>>()?;
-    let is_usage = |asked: &&pg::AccessPriv| asked.priv_name == "usage";
-    let is_so_already = if *is_grant { "select" } else { "update" };
-    let is_possible =
-        |asked: &&pg::AccessPriv| asked.cols.is_empty() && (is_usage(asked) || asked.priv_name == is_so_already);
-    let hint = "USAGE can be granted and revoked. Every role may read every sequence, and setval takes a role in tidemark_writer.";
+    let kept = |asked: &&pg::AccessPriv| {
+        Privilege::named(&asked.priv_name.to_uppercase())
+            .filter(|it| matches!(it, Privilege::Select | Privilege::Usage))
+    };
+    let is_possible = |asked: &&pg::AccessPriv| {
+        asked.cols.is_empty() && (kept(asked).is_some() || !is_grant && asked.priv_name == "update")
+    };
+    let hint = "SELECT and USAGE can be granted and revoked, and setval takes a role in tidemark_writer.";
     refuse(&[(asked.is_empty() || !asked.iter().all(is_possible), "changing this privilege on a sequence")], hint)?;
     let on = match is_all {
         true => GrantedOn::SequencesIn(identifiers(objects)?),
         false => GrantedOn::Sequences(each!(objects, RangeVar).map(|name| table_name(name?)).collect::<Checked<_>>()?),
     };
-    let privileges = Vec::from_iter(asked.iter().any(is_usage).then_some(Privilege::Usage));
+    let privileges = asked.iter().filter_map(kept).collect();
     Ok(Grant { is_grant: *is_grant, privileges, on, roles: role::role_names(grantees)? })
 }
 

@@ -13,6 +13,7 @@ use crate::commands::load::records::{Records, shown};
 
 const FIRST_COMMENT: &str = "-- PostgreSQL database dump";
 const LAST_COMMENT: &str = "-- PostgreSQL database dump complete";
+const PLAIN_TYPES: [&str; 8] = ["int2", "int4", "int8", "text", "varchar", "uuid", "bool", "date"];
 
 pub struct Statement {
     pub line: u64,
@@ -27,15 +28,26 @@ pub enum Kind {
     /// It runs before the rows are sent. So do keys and indexes, which are far quicker to keep up than to add.
     Schema,
     /// The same, for one that makes this table.
-    Table(String),
-    /// It runs after them: a foreign key to `parent`, a constraint that is NOT VALID, or a comment, which may be on either.
-    Late { child: Option<Key>, parent: Option<Key> },
+    Table {
+        name: String,
+        /// Those whose values are equal only if `pg_dump` spells them alike, which `1.0` and `1.00` are not.
+        plain_columns: Vec<String>,
+    },
+    /// It runs after them: a foreign key, a constraint that is NOT VALID, or a comment, which may be on either.
+    Late(Option<ForeignKey>),
     /// A call of `setval`.
     Counter { sequence: String, value: i64, is_called: bool },
     /// A COPY, whose rows begin at this byte and line.
     Rows { table: String, columns: Vec<String>, start: u64, first_line: u64, count: u64 },
     /// `OWNER TO`. Objects have no owners here, and that role need not exist.
     Ownership,
+}
+
+pub struct ForeignKey {
+    pub child: Key,
+    pub parent: Key,
+    pub is_valid: bool,
+    pub matches_fully: bool,
 }
 
 /// One side of a foreign key. A parent may leave out its columns.
@@ -181,9 +193,12 @@ fn parse(text: &str, line: u64) -> anyhow::Result<Option<Vec<Statement>>> {
 fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
     Ok(match tree {
         NodeEnum::VariableSetStmt(_) => Kind::Setting,
-        NodeEnum::CreateStmt(create) if !create.if_not_exists => Kind::Table(name_of(create.relation.as_ref())?),
+        NodeEnum::CreateStmt(create) if !create.if_not_exists => Kind::Table {
+            name: name_of(create.relation.as_ref())?,
+            plain_columns: create.table_elts.iter().filter_map(plain_column).collect(),
+        },
         NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
-        NodeEnum::CommentStmt(_) => Kind::Late { child: None, parent: None },
+        NodeEnum::CommentStmt(_) => Kind::Late(None),
         NodeEnum::SelectStmt(select) => kind_of_call(select).context("pg_dump writes no such query")?,
         NodeEnum::InsertStmt(_) => bail!("the rows must be in COPY's format; dump again without --inserts"),
         NodeEnum::DropStmt(_) => bail!("an import drops nothing; dump again without --clean"),
@@ -205,11 +220,15 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
         {
             match (command.subtype(), command.def.as_deref().and_then(inner)) {
                 (AlterTableType::AtChangeOwner, _) => Kind::Ownership,
-                (_, Some(NodeEnum::Constraint(key))) if key.contype() == ConstrType::ConstrForeign => Kind::Late {
-                    child: Some(key_of(alter.relation.as_ref(), &key.fk_attrs)?),
-                    parent: Some(key_of(key.pktable.as_ref(), &key.pk_attrs)?),
-                },
-                (_, Some(NodeEnum::Constraint(it))) if it.skip_validation => Kind::Late { child: None, parent: None },
+                (_, Some(NodeEnum::Constraint(key))) if key.contype() == ConstrType::ConstrForeign => {
+                    Kind::Late(Some(ForeignKey {
+                        child: key_of(alter.relation.as_ref(), &key.fk_attrs)?,
+                        parent: key_of(key.pktable.as_ref(), &key.pk_attrs)?,
+                        is_valid: !key.skip_validation,
+                        matches_fully: key.fk_matchtype == "f",
+                    }))
+                }
+                (_, Some(NodeEnum::Constraint(it))) if it.skip_validation => Kind::Late(None),
                 _ => Kind::Schema,
             }
         }
@@ -237,6 +256,12 @@ fn kind_of_call(select: &pg::SelectStmt) -> Option<Kind> {
         }),
         _ => None,
     }
+}
+
+fn plain_column(element: &Node) -> Option<String> {
+    let NodeEnum::ColumnDef(column) = inner(element)? else { return None };
+    let of = column.type_name.as_ref().filter(|it| it.array_bounds.is_empty())?;
+    PLAIN_TYPES.contains(&word(of.names.last()?)?).then(|| column.colname.clone())
 }
 
 fn key_of(table: Option<&pg::RangeVar>, columns: &[Node]) -> anyhow::Result<Key> {

@@ -21,13 +21,13 @@ use tidemark_sql::setting::{RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, TRUST_EXIST
 use tidemark_sql::{literal, qualified_name};
 use tokio::runtime::Runtime;
 
-use self::dump::{Key, Kind, Spread, Statement};
+use self::dump::{ForeignKey, Key, Kind, Spread, Statement};
+use self::references::Finding;
 use super::load::destination::Destination;
 use super::load::ids::{self, IdColumn};
 use super::load::{self, ALREADY_COMMITTED, CannotResume, Job, Origin, Progress, digest_of};
 use crate::local::FolderArgument;
 use crate::output::say;
-use crate::sql::Connection;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -127,7 +127,7 @@ impl Import {
             let wanted = statements.iter().filter(move |statement| is_wanted(&statement.kind));
             wanted.map(Step::of)
         };
-        // PostgreSQL has kept the foreign keys, and a dump is of one moment.
+        // A site can prove a foreign key only with copies of the parents, so they are checked in the file where that can tell.
         let ours = [(SCOPE, "all"), (TEXT_KEYS_NAME_OWNERS, "off"), (TRUST_EXISTING_ROWS, "on")];
         let ours = ours.map(|(name, value)| Step { origin: "import".into(), text: format!("SET {name} = '{value}'") });
         let owners = spread.columns.iter().map(|(table, column)| Step {
@@ -135,19 +135,24 @@ impl Import {
             text: format!("ALTER TABLE {table} SET (tidemark.owner_column = {})", literal(column)),
         });
         let settings = steps(|kind| matches!(kind, Kind::Setting)).chain(ours).collect();
-        let before_rows = steps(|kind| matches!(kind, Kind::Schema | Kind::Table(_))).chain(owners).collect();
+        let before_rows = steps(|kind| matches!(kind, Kind::Schema | Kind::Table { .. })).chain(owners).collect();
         let (dump, mut after_rows) =
             (references::Dump { file: &file, statements: &statements, spread: &spread }, Vec::new());
         for statement in &statements {
-            let Kind::Late { child, parent } = &statement.kind else { continue };
+            let Kind::Late(key) = &statement.kind else { continue };
             let mut step = Step::of(statement);
-            // Rows that are taken on trust may refer to any owner's. A restore's refer only to those that it lists.
-            if let (Some(child), Some(parent)) = (child, parent)
+            let finding =
+                key.as_ref().map(|key| dump.check(key)).transpose().with_context(|| path.display().to_string())?;
+            let set =
+                |name: &str, value: &str| Step { origin: step.origin.clone(), text: format!("SET {name} = {value}") };
+            if finding == Some(Finding::CannotTell) && key.as_ref().is_some_and(|key| key.is_valid) {
+                let (off, on) = (set(TRUST_EXISTING_ROWS, "off"), set(TRUST_EXISTING_ROWS, "on"));
+                after_rows.extend([off, std::mem::replace(&mut step, on)]);
+            } else if finding == Some(Finding::KeepsToOwners)
                 && let Some(ConstraintParts { table, name, .. }) = ConstraintParts::of(&step.text)
-                && dump.keeps_to_owners(child, parent)?
             {
-                let set = |value| Step { origin: step.origin.clone(), text: format!("SET {RESTORING} = {value}") };
-                let (on, off) = (set("on"), set("off"));
+                // Rows that are taken on trust may refer to any owner's. A restore's refer only to those that it lists.
+                let (on, off) = (set(RESTORING, "on"), set(RESTORING, "off"));
                 let text = format!(
                     "SELECT tidemark.restore_crossings({}, {}, '{{}}', '{{}}')",
                     literal(&table),
@@ -163,22 +168,23 @@ impl Import {
     }
 
     fn rehearse(&self) -> anyhow::Result<()> {
-        let site = self.endpoints.sites.get(&self.home).context("the folder has no address for the home")?;
+        let home = self.endpoints.direct(&self.home)?;
         self.runtime.block_on(async {
-            let (site, mut counters) = (Connection::open(&site.dsn).await?, Vec::new());
+            let (mut site, mut counters) = (home.connect(0).await.context("cannot connect")?, Vec::new());
             for statement in &self.statements {
                 // No rollback undoes a `setval` of a sequence that is there already.
                 if let Kind::Counter { sequence, .. } = &statement.kind
                     && site
-                        .attempt(&format!("SELECT 1 WHERE to_regclass({}) IS NOT NULL", literal(sequence)))
+                        .query(&format!("SELECT 1 WHERE to_regclass({}) IS NOT NULL", literal(sequence)))
                         .await?
-                        .is_empty()
+                        .value()
+                        .is_none()
                 {
                     counters.push(Step::of(statement));
                 }
             }
             let steps = self.settings.iter().chain(&self.before_rows).chain(&counters).chain(&self.after_rows);
-            rehearsal::rehearse(&site, steps).await
+            rehearsal::rehearse(&mut site, steps).await
         })
     }
 
@@ -253,11 +259,14 @@ impl Import {
     }
 }
 
-/// Foreign keys are taken on trust, which a dump that leaves out a table's rows has not earned.
+/// Refuses a dump that leaves out the rows of a table that others refer to.
 fn require_parents(statements: &[Statement]) -> anyhow::Result<()> {
     let count = |name: &str| statements.iter().filter_map(rows_in).find(|(table, _)| *table == name).map(|it| it.1);
     for Statement { line, kind, .. } in statements {
-        if let Kind::Late { child: Some(Key { table: child, .. }), parent: Some(Key { table: parent, .. }) } = kind {
+        if let Kind::Late(Some(ForeignKey {
+            child: Key { table: child, .. }, parent: Key { table: parent, .. }, ..
+        })) = kind
+        {
             ensure!(
                 count(child).unwrap_or(0) == 0 || count(parent).is_some(),
                 "line {line}: {child} refers to {parent}, whose rows the file lacks; dump both, or take this key out"

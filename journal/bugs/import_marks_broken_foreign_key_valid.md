@@ -1,0 +1,12 @@
+# `import` marked a broken foreign key valid
+
+**How it showed.** A dump from which a parent had been taken out went in, and its key was called valid.
+
+**Cause.** Keys were taken on trust, since a site can prove one only with copies of all the parents.
+
+**Fix.** The first pass looks for each child's values among the parents', by hashes of their text (`import/references.rs`). A miss is final only for types with one spelling, since PostgreSQL itself
+writes a parent as `1.0` and its child as `1.00`. For the others, and for tables that the file does not make, the sites prove the key at the end.
+
+The trial of the schema also logged in through a driver that would have given its password to a captured node. It now uses the client of `load`.
+
+**Test.** `tests/defects/tools/import_marks_broken_foreign_key_valid.py`.

@@ -1,0 +1,44 @@
+"""`import` marks a foreign key valid although a row of the dump lacks its parent.
+
+Class: wrong answer
+Cause: it took every key on trust.
+Right outcome: such a dump is refused. One whose parents are only spelt differently, or whose key is NOT VALID, goes in.
+"""
+
+from pathlib import Path
+
+from _takeover import patiently
+from defaults import cluster, tidemark, verdict
+
+DUMP = """CREATE TABLE public.p{n} (port text NOT NULL, a {of} NOT NULL, b integer NOT NULL, PRIMARY KEY (port, a, b));
+CREATE TABLE public.c{n} (port text NOT NULL, id integer NOT NULL, a {of}, b integer, PRIMARY KEY (port, id));
+COPY public.p{n} (port, a, b) FROM stdin;
+B\t1\t1
+\\.
+COPY public.c{n} (port, id, a, b) FROM stdin;
+B\t1\t1\t1
+{row}
+\\.
+ALTER TABLE ONLY public.c{n} ADD CONSTRAINT k{n} FOREIGN KEY (port, a, b) REFERENCES public.p{n}(port, a, b) {option};
+"""
+# The type, the last child, the key's option, and what the refusal says.
+CASES = [
+    ("integer", "B 2 2 1", "", "line 8"),
+    ("integer", "A 2 1 1", "", "line 8"),
+    ("integer", "B 2 \\N 1", "MATCH FULL", "line 8"),
+    ("numeric", "B 2 2.0 1", "", "23503"),
+    ("integer", "B 2 \\N 7", "", None),
+    ("integer", "B 2 2 1", "NOT VALID", None),
+    ("numeric", "B 2 1.00 1", "", None),
+]
+
+with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "256") as (folder, sites):
+    wrong = []
+    for n, (of, row, option, refusal) in enumerate(CASES):
+        file = Path(folder).with_name(f"{n}.sql")
+        file.write_text(DUMP.format(n=n, of=of, row=row.replace(" ", "\t"), option=option))
+        done = tidemark(folder, "import", file, "--owner-column", f"p{n}=port", "--owner-column", f"c{n}=port")
+        keys = patiently(sites["A"], f"SELECT convalidated FROM pg_constraint WHERE conname = 'k{n}'")
+        is_right = refusal in done.stderr and not keys if refusal else not done.returncode and keys == [(option != "NOT VALID",)]
+        wrong += [f"{of} {row} {option}: {keys} {done.stdout[-200:]} {done.stderr[-300:]}"] * (not is_right)
+    verdict(bool(wrong), wrong or "no broken key is called valid")
