@@ -90,6 +90,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A reseed must end, and must not crash its writer](reseeding.md)
 - [When most of a site's disks are bad](restart-rule.md)
 - [A site that restarts as a whole takes no writes until it has heard](whole-restarts.md)
+- [A relay cannot forge a stream](relayed-streams.md)
 - [A site that wakes must not trust its copies](woken-site.md)
 - [A leader that has lost its links](leaders-links.md)
 - [Detours round a cut link](detours.md)

@@ -13,7 +13,7 @@ use crate::compare::CompareMessage;
 use crate::conduct::Conduct;
 use crate::detour::Detoured;
 use crate::schema::{ChangeNumber, SchemaMessage};
-use crate::stream::{Packet, ReseedChunk, ReseedProgress, Stamp, StreamId, StreamNumber, Tenure};
+use crate::stream::{Packet, ReseedChunk, ReseedProgress, Stamp, StreamId, StreamKey, StreamNumber, Tenure};
 use crate::survey::SurveyMessage;
 use crate::traffic::{LaneChoice, Traffic};
 
@@ -149,6 +149,9 @@ pub struct Ping {
     /// Asks to be echoed at once.
     #[cbor(n(25), default)]
     pub is_question: bool,
+    /// With which the receiver is to [tag](crate::stream::Destination::tag) what relays bring the sender.
+    #[n(30)]
+    pub relay_key: Option<StreamKey>,
 }
 
 /// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.

@@ -49,7 +49,7 @@ impl StreamId {
 #[cbor(transparent)]
 pub struct Tenure(pub u64);
 
-/// A secret that never leaves its site, and that the site's old disks have too.
+/// A secret for stamps. A site's own never leaves it, and its old disks have it too.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 #[cbor(transparent)]
 pub struct StreamKey(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
@@ -240,6 +240,9 @@ pub struct Destination {
     /// The packet has all that is for this site after this number. `None` if it is only a test of the route.
     #[n(1)]
     pub after: Option<StreamNumber>,
+    /// Proves to this site that the writer made its part of the packet, if relays bring it.
+    #[n(2)]
+    pub tag: Option<Stamp>,
 }
 
 /// Part of what a holder has missed, taken from the writer's rows since the stream no longer has it.
@@ -556,7 +559,7 @@ impl Packet {
             && self.records.iter().flat_map(|record| &record.items).all(|item| item.is_from(self.writer, placement))
     }
 
-    /// Nothing is signed, so only the sites that the plan puts on the way may speak for the writer.
+    /// Only the sites that the plan puts on the way may pass it on.
     pub fn may_come_from(&self, sender: SiteId, plan: &Plan) -> bool {
         let is_relay_to = |destination: &Destination| plan.relays(self.writer, destination.site).contains(&sender);
         sender == self.writer || self.destinations.iter().all(is_relay_to)
@@ -646,7 +649,7 @@ mod tests {
                 writer: a,
                 stream_id: StreamId(0),
                 sent: Default::default(),
-                destinations: holders.iter().map(|&site| Destination { site, after: None }).collect(),
+                destinations: holders.iter().map(|&site| Destination { site, after: None, tag: None }).collect(),
                 records: Vec::new(),
                 through: StreamNumber(0),
                 marks: Marks::default(),

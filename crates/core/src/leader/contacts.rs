@@ -17,6 +17,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, LayoutId, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
 use tidemark_wire::message::Assurance;
 use tidemark_wire::schema::ChangeNumber;
+use tidemark_wire::stream::StreamKey;
 
 use self::clock_offset::ClockOffset;
 use super::contacts::interest::Interest;
@@ -88,6 +89,16 @@ struct Contact {
     recent_writes: f32,
     assurances: Exchanged,
     questions: Questions,
+    relay_keys: RelayKeys,
+}
+
+/// See [`super::streams::provenance`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct RelayKeys {
+    /// For the other site's stream.
+    pub ours: Option<StreamKey>,
+    /// For this site's, by the other's latest ping.
+    pub theirs: Option<StreamKey>,
 }
 
 /// The writer's side of [`assurances`], for all its holders.
@@ -424,6 +435,10 @@ impl Contacts {
 
     pub fn leader(&self, site: SiteId) -> Option<NodeId> {
         Some(self.sites.get(&site)?.heard.as_ref()?.leader)
+    }
+
+    pub fn relay_keys(&self, site: SiteId) -> RelayKeys {
+        self.sites.get(&site).map(|contact| contact.relay_keys).unwrap_or_default()
     }
 
     pub fn round_trip(&self, site: SiteId) -> Option<Duration> {

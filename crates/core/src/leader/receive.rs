@@ -13,6 +13,7 @@ use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
 
 use super::control::change::readiness::has_snapshot_after_fill;
+use super::streams::provenance::authenticate;
 use super::streams::reseed::{FIRST_ROLL, strike_off};
 use super::{Host, Leader};
 use crate::site::Carrier;
@@ -29,8 +30,12 @@ impl Leader {
         if self.recognition.is_waiting() {
             return;
         }
-        let Some(destination) = packet.destinations.iter().find(|destination| destination.site == own) else { return };
+        let Some(&destination) = packet.destinations.iter().find(|destination| destination.site == own) else { return };
         if from != writer {
+            // The writer then finds that the relays are late, and sends direct.
+            if !authenticate(&mut packet, destination, &self.context, &self.contacts) {
+                return;
+            }
             self.contacts.note_relayed(writer, packet.sent);
         }
         let inbox = self.pending.frontier.inbox(writer);

@@ -24,6 +24,7 @@ mod long_waits;
 mod lost_changes;
 mod lost_coordinators;
 mod many_ports;
+mod relays;
 mod replaced_plans;
 mod reseeds;
 mod resending;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_base::{Format, Moment, NodeId, SiteId, Tick};
 use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
-use tidemark_wire::stream::Item;
+use tidemark_wire::stream::{Item, StreamKey};
 
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
@@ -109,6 +109,7 @@ impl Contacts {
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
         (contact.lanes_made, contact.has_late_lane) = (ping.lanes_made, ping.has_late_lane);
         contact.interest.clone_from(&ping.interest);
+        contact.relay_keys.theirs = ping.relay_key;
         (contact.schema_in_force, contact.is_hurried) = (ping.schema_in_force, ping.is_hurried);
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
@@ -167,6 +168,7 @@ impl Contacts {
             contact.awaited.retain(|&tick| tick > visible_through(site));
             let assurance = self.assure(now, site, [&host.replica.view.frontier, pending]);
             let is_question = self.take_question(now, site);
+            let relay_key = self.relay_key_for(site);
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
             let acquaintance = Acquaintance {
@@ -196,6 +198,7 @@ impl Contacts {
                 is_hurried: contact.is_busy(now),
                 answered_through: Some(self.own_answered_through(pending)),
                 is_question,
+                relay_key,
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 3 * heartbeat);
@@ -203,6 +206,12 @@ impl Contacts {
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
             host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(Box::new(ping.clone())))));
         }
+    }
+
+    fn relay_key_for(&mut self, writer: SiteId) -> Option<StreamKey> {
+        let Context { notary, plan, site, .. } = &*self.context;
+        let (_, notary) = notary.as_ref().filter(|_| !plan.relays(writer, *site).is_empty())?;
+        Some(*self.sites.get_mut(&writer)?.relay_keys.ours.get_or_insert_with(|| StreamKey(notary.draw_key())))
     }
 
     /// At a beat: finds those that cannot wait for the next.

@@ -20,6 +20,8 @@ pub(in crate::leader) struct Route {
     /// The same for each [`Haste`].
     relay_by_haste: [Option<SiteId>; 3],
     haste: Haste,
+    /// Whether the holder would take what relays bring. See [`super::provenance`].
+    allows_relays: bool,
     /// The oldest that the holder's report should be.
     allowance: Duration,
     /// See [`Self::lull`].
@@ -60,6 +62,7 @@ impl Route {
             relay,
             relay_by_haste: [relay, relay.filter(|_| allows_turns), relay.filter(|_| is_quick)],
             haste: Haste::None,
+            allows_relays: true,
             allowance: travel + 6 * context.tuning.timeouts.heartbeat,
             lull: Phases::new(context).length().saturating_sub(context.tuning.timeouts.heartbeat),
             probation: 2 * context.tuning.timeouts.stall,
@@ -71,6 +74,7 @@ impl Route {
     /// Goes by another plan. Returns whether that changes the way, so that what is under way must go again.
     pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId) -> bool {
         let mut new = Self::new(context, now, holder);
+        new.allows_relays = self.allows_relays;
         new.suit(now, self.haste);
         if new.relay == self.relay {
             (new.relayed, new.late_at) = (self.relayed, self.late_at);
@@ -81,12 +85,17 @@ impl Route {
     /// Returns whether that changes the way, so that what is under way must go again.
     pub fn suit(&mut self, now: Moment, haste: Haste) -> bool {
         self.haste = haste;
-        let relay = self.relay_by_haste[haste as usize];
+        let relay = self.relay_by_haste[haste as usize].filter(|_| self.allows_relays);
         let is_new = std::mem::replace(&mut self.relay, relay) != relay;
         if is_new {
             (self.relayed, self.late_at) = (now, None);
         }
         is_new
+    }
+
+    /// Likewise.
+    pub fn allow_relays(&mut self, now: Moment, allows_relays: bool) -> bool {
+        std::mem::replace(&mut self.allows_relays, allows_relays) != allows_relays && self.suit(now, self.haste)
     }
 
     /// How much longer than usual the stream may go without a packet. Late marks bring one in each phase, so a packet between

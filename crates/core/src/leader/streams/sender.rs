@@ -19,6 +19,7 @@ use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
 
 use self::cursor::{Cursor, Milestone};
 pub(in crate::leader) use self::recent::Recent;
+use super::provenance::tag;
 use super::reseed::Reseed;
 use crate::context::Context;
 use crate::leader::Host;
@@ -228,6 +229,13 @@ impl Sender {
         let mut tests: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
         for holder in std::mem::take(&mut self.due).into_iter().filter(|&holder| contacts.is_active(now, holder)) {
             let cursor = self.cursors.get_mut(&holder).expect("a holder is due only while it has a cursor");
+            // A relay of an earlier release would drop the tags.
+            let can_tag = || {
+                state.frontier.changes.course.format >= Format::TWELVE && contacts.relay_keys(holder).theirs.is_some()
+            };
+            if cursor.route.allow_relays(now, self.context.notary.is_none() || can_tag()) && cursor.reseed.is_none() {
+                cursor.rewind(now, &state.outbox);
+            }
             if is_beat {
                 let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
                 cursor.holds_late = own.late.keys().any(is_held);
@@ -245,7 +253,7 @@ impl Sender {
                 continue;
             }
             if let Some(relay) = cursor.route.relay.filter(|_| is_beat && cursor.route.is_bypassing()) {
-                tests.entry(relay).or_default().push(Destination { site: holder, after: None });
+                tests.entry(relay).or_default().push(Destination { site: holder, after: None, tag: None });
             }
             if let Some(reseed) = &mut cursor.reseed {
                 has_more |= reseed.poll(&self.context, host, contacts, &self.recent)?;
@@ -269,7 +277,8 @@ impl Sender {
         }
         for ((sent, hop, has_room), holders) in groups {
             let Some(leader) = contacts.leader(hop) else { continue };
-            let Some(packet) = self.fill(host, sent, &holders, has_room)? else { continue };
+            let Some(mut packet) = self.fill(host, sent, &holders, has_room)? else { continue };
+            tag(&mut packet, hop, &self.context, contacts);
             if has_room && packet.through < state.outbox.last {
                 has_more = true;
                 self.due.extend(holders);
@@ -278,7 +287,8 @@ impl Sender {
             contacts.note_packet(now, hop);
         }
         for (relay, destinations) in tests {
-            let test = self.empty_packet(host, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });
+            let mut test = self.empty_packet(host, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });
+            test.iter_mut().for_each(|packet| tag(packet, relay, &self.context, contacts));
             host.outputs.extend(
                 test.zip(contacts.leader(relay)).map(|(packet, leader)| Output::send(leader, Body::Packet(packet))),
             );
@@ -340,7 +350,7 @@ impl Sender {
         for site in holders {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
             let after = cursor.note_sent(host.now, &packet, bytes, &state.outbox);
-            packet.destinations.push(Destination { site: *site, after: Some(after) });
+            packet.destinations.push(Destination { site: *site, after: Some(after), tag: None });
         }
         Ok(Some(packet))
     }
