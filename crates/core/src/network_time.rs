@@ -32,6 +32,8 @@ pub(crate) struct NetworkTime {
     wall_offset: u64,
     /// Whether it comes from the running cluster, and not only from this machine's wall clock.
     is_shared: bool,
+    /// The offset of the time that a leader goes by until this one is shared. See [`Self::lead_provisionally`].
+    provisional: Option<u64>,
     /// How many of [`SETTLING_READINGS`] are left.
     settling: u16,
     started: Moment,
@@ -41,7 +43,15 @@ pub(crate) struct NetworkTime {
 impl NetworkTime {
     pub fn from_wall(now: Moment, wall: Tick) -> Self {
         let offset = wall.0.wrapping_sub(now.0);
-        Self { offset, wall_offset: offset, is_shared: false, settling: 0, started: now, wall_read_at: now }
+        Self {
+            offset,
+            wall_offset: offset,
+            is_shared: false,
+            provisional: None,
+            settling: 0,
+            started: now,
+            wall_read_at: now,
+        }
     }
 
     pub fn at(self, moment: Moment) -> Tick {
@@ -90,6 +100,7 @@ impl NetworkTime {
         let time = taken(if self.settling > 0 { time + journey.min(STEP_MAX / 4) } else { time });
         self.settling = self.settling.saturating_sub(u16::from(!journey.is_zero()));
         if !self.is_shared || time > own {
+            let time = time.max(self.provisional.take().map_or(time, |offset| Tick(now.0.wrapping_add(offset))));
             (self.offset, self.is_shared) = (time.0.wrapping_sub(now.0), true);
         }
     }
@@ -111,8 +122,40 @@ impl NetworkTime {
     /// Whether to wait for another site's reading before leading. A wall clock that is far from where the site's own
     /// `clock` stopped may be wrong, and the time could never be brought back from where it leads.
     pub fn is_in_doubt(self, now: Moment, clock: Tick) -> bool {
-        let is_far = self.at(now).since(clock).max(clock.since(self.at(now))) > LEAD_MAX;
-        !self.is_shared && clock > Tick(0) && is_far && now < self.started + DOUBT_MAX
+        self.is_unproven(now, clock) && now < self.started + DOUBT_MAX
+    }
+
+    pub fn is_unproven(self, now: Moment, clock: Tick) -> bool {
+        !self.is_shared && clock > Tick(0) && self.at(now).since(clock).max(clock.since(self.at(now))) > LEAD_MAX
+    }
+
+    /// No reading has come, and a leader cannot tell a wrong wall clock from a long downtime. So it goes on from where its site's `clock`
+    /// stopped, which commits it to nothing. Lags are still measured by the wall clock, so they are not understated.
+    pub fn lead_provisionally(&mut self, now: Moment, clock: Tick) {
+        self.provisional = Some(clock.0.wrapping_sub(now.0));
+        self.offset = self.at(now).max(clock).0.wrapping_sub(now.0);
+    }
+
+    pub fn is_provisional(self) -> bool {
+        !self.is_shared && self.provisional.is_some()
+    }
+
+    pub fn of_leader(self) -> Self {
+        Self { offset: self.provisional.filter(|_| !self.is_shared).unwrap_or(self.offset), ..self }
+    }
+
+    /// Takes in the `wall` clock of a site whose time is provisional. If this one has nothing better either, it takes the earlier of the
+    /// two that are not behind its site's `clock`, since a time that is too early can still go forward.
+    pub fn hear_wall(&mut self, now: Moment, wall: Tick, clock: Tick) {
+        if !self.is_shared {
+            let possible = [self.wall(now), wall].into_iter().filter(|&wall| clock.since(wall) <= LEAD_MAX);
+            self.hear(now, possible.min().unwrap_or(clock).max(clock), Duration::ZERO);
+        }
+    }
+
+    /// The site is to take writes, so the wall clock must do.
+    pub fn trust_wall(&mut self, now: Moment, clock: Tick) {
+        self.hear_wall(now, self.wall(now), clock);
     }
 
     /// A leader has nobody to ask, so it vouches for what it has, as long as that is not behind its site's `clock`.

@@ -152,6 +152,9 @@ pub struct Ping {
     /// With which the receiver is to [tag](crate::stream::Destination::tag) what relays bring the sender.
     #[n(30)]
     pub relay_key: Option<StreamKey>,
+    /// From format 12: the sender has restarted, and `time` only goes on from where it stopped.
+    #[n(31)]
+    pub is_time_provisional: Option<bool>,
 }
 
 /// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.

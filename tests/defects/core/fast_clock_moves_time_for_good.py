@@ -5,7 +5,6 @@ Correct: once that clock is right, the other site's positions are within a day o
 """
 
 import os
-import signal
 import subprocess
 import time
 
@@ -32,11 +31,13 @@ with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_s
     fast = {"LD_PRELOAD": f"{cluster.tmp}/fast.so", "RUST_LOG": "error"}
     subprocess.run(["cc", "-shared", "-fPIC", "-o", fast["LD_PRELOAD"], "-xc", "-"], input=SHIM, text=True, check=True)
     cluster.nodes["B"] = subprocess.Popen(f"{cluster.folder('B')}/start", env={**os.environ, **fast})
-    seconds_until_write(cluster.site("B"), "SELECT 1", 60), cluster.nodes["B"].send_signal(signal.SIGUSR2)
-    if seconds_until_write(cluster.site("B"), "INSERT INTO own VALUES ('B') ON CONFLICT DO NOTHING", 60) is None:
-        not_staged("B takes no write")
+    if seconds_until_write(cluster.site("B"), "SELECT 1", 60) is None:
+        not_staged("B does not serve")
+    # It is refused, or else it takes the time along.
+    seconds_until_write(cluster.site("B"), "INSERT INTO own VALUES ('B') ON CONFLICT DO NOTHING", 3)
     cluster.start("A")
     cluster.run("A", "INSERT INTO notes VALUES ('A')")
+    cluster.run("B", "INSERT INTO notes VALUES ('B')")
     cluster.kill("B")
     cluster.start("B")
     position = cluster.run("A", "INSERT INTO own VALUES ('A'); SHOW tidemark.position")[0][0]

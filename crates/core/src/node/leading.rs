@@ -3,7 +3,7 @@
 //! Winning an election is not enough. A leader reads the store, so it begins to lead only once that holds all that earlier
 //! leaders committed.
 
-use tidemark_base::{Moment, Tick};
+use tidemark_base::{Format, Moment, Tick};
 use tidemark_consensus::MemberSet;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
@@ -31,15 +31,25 @@ impl Node {
             return self.consensus.step_down(now);
         }
         let clock = self.replica.state.frontier.present().tick;
-        if self.time.is_in_doubt(now, clock) && self.context.placement().site_count() > 1 {
+        let is_one_of_several = self.context.placement().site_count() > 1;
+        if self.time.is_in_doubt(now, clock) && is_one_of_several {
             return;
         }
         tracing::info!(term = applied.term.0, "leading");
         self.led_term = applied.term;
-        self.time.lead(now, clock);
+        // An earlier release would take a provisional time for the cluster's.
+        if self.awaited.is_some()
+            && is_one_of_several
+            && self.time.is_unproven(now, clock)
+            && self.format() >= Format::TWELVE
+        {
+            self.time.lead_provisionally(now, clock);
+        } else {
+            self.time.lead(now, clock);
+        }
         let edited = self.conduct_of_most_files(now).and_then(|wanted| self.context.going_by(wanted));
         let context = edited.unwrap_or_else(|| self.context.clone());
-        let mut leader = Leader::new(context, now, self.time.at(now), &self.replica.state, self.stream_id);
+        let mut leader = Leader::new(context, now, self.time.of_leader().at(now), &self.replica.state, self.stream_id);
         leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
         if self.consensus.wants_admission() || self.awaited.is_some() {
             leader.canvass_holders(now);
@@ -101,6 +111,9 @@ impl Node {
     }
 
     pub(super) fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
+        if self.time.is_provisional() && self.awaited.is_none() {
+            self.time.trust_wall(now, self.replica.state.frontier.present().tick);
+        }
         self.admit_itself();
         if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.grace_until {
             self.return_requests(now);
@@ -114,7 +127,7 @@ impl Node {
         }
         let Some(mut events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
         self.check_format()?;
-        if self.context.plan.settings.backup.is_some() && self.format() >= tidemark_base::Format::ELEVEN {
+        if self.context.plan.settings.backup.is_some() && self.format() >= Format::ELEVEN {
             crate::archive::date(&mut events, self.time.at(now));
         }
         let leader = self.leader.as_mut().expect("it has just been polled");
@@ -134,7 +147,7 @@ impl Node {
         let leader = self.leader.as_mut()?;
         let mut host = Host {
             now,
-            time: self.time,
+            time: self.time.of_leader(),
             replica: &self.replica,
             members_sight: &self.members_sight,
             can_propose: self.consensus.can_propose()

@@ -61,7 +61,10 @@ impl Node {
             }
             Body::Compare(message) => self.handle_compare(now, from, message)?,
             Body::Ping(ping) => {
-                self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
+                match ping.is_time_provisional {
+                    Some(true) => self.time.hear_wall(now, ping.wall, self.replica.state.frontier.present().tick),
+                    _ => self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2),
+                }
                 if self.with_leader(now, |leader, host| leader.handle_ping(host, from, &ping)).transpose()?.is_none() {
                     self.stand_in_for_leader(now, from, &ping);
                 }

@@ -64,11 +64,40 @@ fn a_site_that_restarts_years_off_takes_its_time_from_the_others() -> Script {
 }
 
 #[test]
+fn a_site_that_restarts_years_off_and_alone_leaves_the_time_as_it_is() -> Script {
+    let mut cluster = start()?;
+    for (site, wall) in [(TOP, EPOCH + 30 * YEAR), (LOW, Tick(0)), (LOW, EPOCH + 200 * YEAR)] {
+        cluster.separate(members(site), everyone_but(site))?;
+        restart_at(&mut cluster, &members(site), wall)?;
+        cluster.run_for(millis(5000))?;
+        assert!(!cluster.is_silent(members(site)[0], cluster.place("berths", "TOP")));
+        cluster.heal()?;
+        assert!(check_well(&mut cluster)? < EPOCH + cluster.now() + millis(100));
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn after_a_long_stop_of_everything_one_wrong_clock_does_not_set_the_time() -> Script {
+    for wrong in [EPOCH + 30 * YEAR, Tick(0)] {
+        let mut cluster = start()?;
+        let (began, truth) = (cluster.now(), EPOCH + YEAR);
+        restart_at(&mut cluster, &everyone_but(TOP), truth)?;
+        restart_at(&mut cluster, &members(TOP), wrong)?;
+        let time = check_well(&mut cluster)?;
+        assert!(truth < time && time < truth + (cluster.now() - began) + millis(100));
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_site_that_has_run_years_ahead_alone_takes_the_others_along_and_lags_stay_true() -> Script {
     let mut cluster = start()?;
     for (site, years) in [(TOP, 30), (MIDDLE, 60), (LOW, 200)] {
         cluster.separate(members(site), everyone_but(site))?;
         restart_at(&mut cluster, &members(site), EPOCH + years * YEAR)?;
+        cluster.inject(Fault::Clear(members(site)[0]))?;
         cluster.run_for(millis(3000))?;
         cluster.heal()?;
         assert!(check_well(&mut cluster)? > EPOCH + years * YEAR);

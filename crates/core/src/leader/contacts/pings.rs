@@ -199,6 +199,7 @@ impl Contacts {
                 answered_through: Some(self.own_answered_through(pending)),
                 is_question,
                 relay_key,
+                is_time_provisional: host.time.is_provisional().then_some(true),
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 3 * heartbeat);
