@@ -13,7 +13,7 @@ use super::objects::FIRST_USER_OID;
 use super::objects::{CATALOG_SCHEMA, DATABASE_NAME, Objects, Role, class};
 use super::{Caller, definitions, privileges};
 use crate::catalog::quoted;
-use crate::catalog::{EVERY_ROLE, Grants, Privilege};
+use crate::catalog::{Grants, Privilege};
 use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
 use crate::{Grantee, Group, setting};
 

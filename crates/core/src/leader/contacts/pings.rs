@@ -12,6 +12,7 @@ use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, Timetabl
 use tidemark_wire::stream::{Item, StreamKey};
 
 use super::{Contact, Contacts, Heard};
+use crate::context::Context;
 use crate::leader::Host;
 use crate::network_time::NetworkTime;
 use crate::read::Sight;

@@ -128,7 +128,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             file.display()
         );
     }
-    let earlier_memory = Flags::default().or_remembered(&home.join("flags.json"))?.memory;
     let mut flags = arguments.flags.or_remembered(&home.join("flags.json"))?;
     // Only here, since `apply` gives no certificate to the operator of a cluster from an earlier release.
     flags.administrator_certificates.get_or_insert(true);
@@ -143,12 +142,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Nothing is written for a file that lacks addresses.
     Roster::new(cluster.clone(), Secrets::generate(), None)?;
     check_admin_sites(&source, &cluster, is_new)?;
-    if is_new {
-        arguments.risks.check_spare_copy(&cluster)?;
-    }
-    flags.memory.filter(|&mib| Some(mib) != earlier_memory).map_or(Ok(()), |mib| arguments.risks.check_memory(mib))?;
-    let earlier = (!is_empty).then(|| Source::read(&home.join("cluster.toml"))?.cluster()).transpose()?;
-    arguments.risks.check_backup(&cluster, earlier.as_ref())?;
+    check_risks(&arguments.risks, &home, (&cluster, &flags), is_new)?;
     let is_plain_name = |role: &&String| Path::new(role).file_name().is_some_and(|name| name == role.as_str());
     if let Some(role) = arguments.administrators.iter().find(|role| !is_plain_name(role)) {
         bail!("the role `{role}` cannot be the name of a folder");
@@ -234,6 +228,22 @@ fn check_admin_sites(source: &Source, cluster: &Cluster, is_new: bool) -> anyhow
         note!("warning: `admin_sites` is empty, so {danger}.");
     }
     Ok(())
+}
+
+/// Against what the last `deploy` has left in `home`.
+fn check_risks(
+    risks: &AcceptedRisks,
+    home: &Path,
+    (cluster, flags): (&Cluster, &Flags),
+    is_new: bool,
+) -> anyhow::Result<()> {
+    if is_new {
+        risks.check_spare_copy(cluster)?;
+    }
+    let earlier_memory = Flags::default().or_remembered(&home.join("flags.json"))?.memory;
+    flags.memory.filter(|&mib| Some(mib) != earlier_memory).map_or(Ok(()), |mib| risks.check_memory(mib))?;
+    let file = home.join("cluster.toml");
+    risks.check_backup(cluster, file.exists().then(|| Source::read(&file)?.cluster()).transpose()?.as_ref())
 }
 
 /// Whether `out` is the folder that `deploy` wrote for the cluster of `roster`, and has lost nothing.
