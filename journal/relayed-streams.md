@@ -23,6 +23,8 @@ That adds about 20 bytes to the pings of the pairs that are relayed.
 A holder takes no untagged packet from a relay in any format, so there is nothing to downgrade to. A relay of the last release would drop the tags, so writers send direct until format 12.
 A writer of the last release finds its relays late, and goes round them by itself.
 
+At first the holder just dropped a bad packet. A relay that spoilt only those with rows then stalled the stream for good, since the empty ones showed that it kept time. So they no longer count until the gap is closed.
+
 ## The cost
 
 The writer encodes and hashes each relayed holder's part once more, and that holder once. Without TLS nothing changes. We have not timed it.

@@ -35,6 +35,9 @@ The operator's machine may be beyond the cut, so SIGUSR2 does what `tidemark res
 A port that loses all power while it is cut off, or while one of its holders is down, needs one command. For a site of one node that is any restart. With all in reach, it serves up to one ping later than before.
 Reads are not held, so on old disks they lack the later writes. A cluster of one site has nobody to ask.
 
+One node that kept running clears its site, even if it was out of touch while the other two sold and then both went back. It cannot tell that from their having been down, and to doubt it
+would stop a cut-off port after every crash of two nodes. That stays under the limit for a majority of disks that leave no trace.
+
 ## Tests
 
 `simulator/tests/promises/whole_restarts.rs`, and the scripts `cut_off_site_on_old_disks_sells_again`, `retired_port_sells_after_rotation` and `retired_port_keeps_advisory_lock`. Each script fails on `9dc97aed`.

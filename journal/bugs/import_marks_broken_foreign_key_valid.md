@@ -4,8 +4,8 @@
 
 **Cause.** Keys were taken on trust, since a site can prove one only with copies of all the parents.
 
-**Fix.** The first pass looks for each child's values among the parents', by hashes of their text (`import/references.rs`). A miss is final only for types with one spelling, since PostgreSQL itself
-writes a parent as `1.0` and its child as `1.00`. For the others, and for tables that the file does not make, the sites prove the key at the end.
+**Fix.** The first pass looks for each child's values among the parents', by hashes of their text (`import/references.rs`). PostgreSQL itself writes a parent as `1.0` and its child as `1.00`, so the padding of `numeric` and `char` is ignored.
+Other values that are equal but spelt differently, such as two intervals, are refused before any change. We first left those to the sites, but they prove no key on a table that several write, so the import failed at its very end.
 
 The trial of the schema also logged in through a driver that would have given its password to a captured node. It now uses the client of `load`.
 

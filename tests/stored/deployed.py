@@ -18,6 +18,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 PROGRAM, ARCHIVE = (Path(word).resolve() for word in sys.argv[2:])
 ENVIRONMENT = os.environ | {"TIDEMARK": str(PROGRAM), "TIDEMARK_DIR": "prod/operator"}
+ENVIRONMENT["TIDEMARK_ACCEPT_RISK"] = "no-spare-copy,small-memory"
 # The files must stay as they are, and so must their addresses. Each archive has a loopback address of its own.
 HOST = f"127.83.{int(ARCHIVE.name[:2], 16)}.1"
 NODES = {}

@@ -71,6 +71,7 @@ struct Contact {
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
     relayed: (Term, Moment),
+    distrusts_relays: bool,
     /// See [`Contacts::take_in_order`].
     taken: (Term, Moment),
     /// The ticks of its writes whose answers wait to hear that reads here see them. They rise.

@@ -31,14 +31,13 @@ impl Leader {
             return;
         }
         let Some(&destination) = packet.destinations.iter().find(|destination| destination.site == own) else { return };
-        if from != writer {
-            // The writer then finds that the relays are late, and sends direct.
-            if !authenticate(&mut packet, destination, &self.context, &self.contacts) {
-                return;
-            }
-            self.contacts.note_relayed(writer, packet.sent);
-        }
         let inbox = self.pending.frontier.inbox(writer);
+        if from != writer {
+            if !authenticate(&mut packet, destination, &self.context, &self.contacts) {
+                return self.contacts.distrust_relays(writer);
+            }
+            self.contacts.note_relayed(writer, packet.sent, destination.after > Some(inbox.received));
+        }
         let is_genuine = inbox.stream_id.is_none_or(|stream_id| stream_id == packet.stream_id);
         let Some(after) = destination.after.filter(|_| is_genuine && !inbox.has_lost_rows()) else { return };
         if after > inbox.received {

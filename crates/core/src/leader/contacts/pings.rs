@@ -77,9 +77,18 @@ impl Contacts {
         }
     }
 
-    pub fn note_relayed(&mut self, writer: SiteId, sent: (Term, Moment)) {
+    /// The relays have brought a packet that `writer` has not tagged so. Those after the gap that it leaves do not show that the relays
+    /// work, so unless the gap is closed, the writer finds them late and sends direct.
+    pub fn distrust_relays(&mut self, writer: SiteId) {
+        self.contact(writer).distrusts_relays = true;
+    }
+
+    pub fn note_relayed(&mut self, writer: SiteId, sent: (Term, Moment), leaves_gap: bool) {
         let contact = self.contact(writer);
-        contact.relayed = contact.relayed.max(sent);
+        contact.distrusts_relays &= leaves_gap;
+        if !contact.distrusts_relays {
+            contact.relayed = contact.relayed.max(sent);
+        }
     }
 
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.

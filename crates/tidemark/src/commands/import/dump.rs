@@ -13,7 +13,6 @@ use crate::commands::load::records::{Records, shown};
 
 const FIRST_COMMENT: &str = "-- PostgreSQL database dump";
 const LAST_COMMENT: &str = "-- PostgreSQL database dump complete";
-const PLAIN_TYPES: [&str; 8] = ["int2", "int4", "int8", "text", "varchar", "uuid", "bool", "date"];
 
 pub struct Statement {
     pub line: u64,
@@ -30,8 +29,8 @@ pub enum Kind {
     /// The same, for one that makes this table.
     Table {
         name: String,
-        /// Those whose values are equal only if `pg_dump` spells them alike, which `1.0` and `1.00` are not.
-        plain_columns: Vec<String>,
+        /// By column, but for arrays.
+        types: BTreeMap<String, String>,
     },
     /// It runs after them: a foreign key, a constraint that is NOT VALID, or a comment, which may be on either.
     Late(Option<ForeignKey>),
@@ -195,7 +194,7 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
         NodeEnum::VariableSetStmt(_) => Kind::Setting,
         NodeEnum::CreateStmt(create) if !create.if_not_exists => Kind::Table {
             name: name_of(create.relation.as_ref())?,
-            plain_columns: create.table_elts.iter().filter_map(plain_column).collect(),
+            types: create.table_elts.iter().filter_map(column_and_type).collect(),
         },
         NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
         NodeEnum::CommentStmt(_) => Kind::Late(None),
@@ -258,10 +257,10 @@ fn kind_of_call(select: &pg::SelectStmt) -> Option<Kind> {
     }
 }
 
-fn plain_column(element: &Node) -> Option<String> {
+fn column_and_type(element: &Node) -> Option<(String, String)> {
     let NodeEnum::ColumnDef(column) = inner(element)? else { return None };
     let of = column.type_name.as_ref().filter(|it| it.array_bounds.is_empty())?;
-    PLAIN_TYPES.contains(&word(of.names.last()?)?).then(|| column.colname.clone())
+    Some((column.colname.clone(), word(of.names.last()?)?.into()))
 }
 
 fn key_of(table: Option<&pg::RangeVar>, columns: &[Node]) -> anyhow::Result<Key> {

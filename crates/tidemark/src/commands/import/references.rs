@@ -1,10 +1,11 @@
 //! Checks a dump's rows against its foreign keys, by their text, and finds the keys under which every row refers to one of its own owner.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{BufReader, Seek, SeekFrom};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 
 use super::dump::{ForeignKey, Key, Kind, Spread, Statement};
 use crate::commands::load::RECORD_BYTES_MAX;
@@ -22,58 +23,72 @@ pub struct Dump<'all> {
 pub enum Finding {
     /// Every row refers to one of its own owner.
     KeepsToOwners,
+    /// Or it is `NOT VALID`, and need not.
     Holds,
-    /// As when a table may have other rows than the file's, or equal values may be spelt differently.
+    /// As when the table may have other rows than the file's. The site must prove it.
     CannotTell,
 }
 
 /// Where a table's rows are, and which of their fields are wanted.
-struct Fields {
-    places: Vec<usize>,
+struct Fields<'all> {
+    /// Each with its type.
+    places: Vec<(usize, &'all str)>,
     start: u64,
     first_line: u64,
 }
 
 impl Dump<'_> {
-    /// Fails if a row breaks a key that is to be valid.
+    /// Fails if a key is to be valid, and a row breaks it or nobody could tell.
     pub fn check(&self, key: &ForeignKey) -> anyhow::Result<Finding> {
         let ForeignKey { child, parent, .. } = key;
-        let Some(plain_in_child) = self.plain_columns(child) else { return Ok(Finding::CannotTell) };
-        let owners = self.spread.columns.get(&child.table).zip(self.spread.columns.get(&parent.table));
-        if let Some((of_child, of_parent)) = owners
-            && let Some((children, parents)) =
-                self.fields(child, Some(of_child)).zip(self.fields(parent, Some(of_parent)))
+        if self.types(child).is_none() {
+            return Ok(Finding::CannotTell);
+        }
+        let (of_child, of_parent) = (self.spread.columns.get(&child.table), self.spread.columns.get(&parent.table));
+        if of_child.is_some()
+            && of_parent.is_some()
+            && let Some((children, parents)) = self.fields(child, of_child).zip(self.fields(parent, of_parent))
             && self.first_orphan(key, &children, &parents)?.is_none()
         {
             return Ok(Finding::KeepsToOwners);
         }
-        let fields = self.fields(child, None).zip(self.fields(parent, None)).filter(|_| key.is_valid);
-        let Some((children, parents)) = fields else { return Ok(Finding::CannotTell) };
-        let Some((line, values)) = self.first_orphan(key, &children, &parents)? else { return Ok(Finding::Holds) };
-        ensure!(
-            !plain_in_child || self.plain_columns(parent) != Some(true),
-            "line {line}: this row of {} refers to ({values}), which is no row of {} in the file; mend the rows, or make the \
-             foreign key NOT VALID",
-            child.table,
-            parent.table
-        );
-        Ok(Finding::CannotTell)
+        let has_rows =
+            |it: &Statement| matches!(&it.kind, Kind::Rows { table, count: 1.., .. } if *table == child.table);
+        if !key.is_valid || !self.statements.iter().any(has_rows) {
+            return Ok(Finding::Holds);
+        }
+        let (child_name, parent_name) = (&child.table, &parent.table);
+        let Some((children, parents)) = self.fields(child, None).zip(self.fields(parent, None)) else {
+            ensure!(
+                of_child.or(of_parent).is_none(),
+                "the foreign key of {child_name} to {parent_name} cannot be checked, since it or a COPY leaves out its columns; \
+                 name them, or make it NOT VALID"
+            );
+            return Ok(Finding::CannotTell);
+        };
+        match self.first_orphan(key, &children, &parents)? {
+            Some((line, values)) => bail!(
+                "line {line}: this row of {child_name} refers to ({values}), and no row of {parent_name} in the file is spelt so; \
+                 mend the rows, or make the foreign key NOT VALID"
+            ),
+            None => Ok(Finding::Holds),
+        }
     }
 
-    /// Whether all the columns of `key` are plain. `None` if the file does not make its table.
-    fn plain_columns(&self, key: &Key) -> Option<bool> {
+    /// `None` if the file does not make the table.
+    fn types(&self, key: &Key) -> Option<&BTreeMap<String, String>> {
         self.statements.iter().find_map(|statement| match &statement.kind {
-            Kind::Table { name, plain_columns } if *name == key.table => {
-                Some(key.columns.iter().all(|column| plain_columns.contains(column)))
-            }
+            Kind::Table { name, types } if *name == key.table => Some(types),
             _ => None,
         })
     }
 
-    fn fields(&self, key: &Key, owner: Option<&String>) -> Option<Fields> {
+    fn fields(&self, key: &Key, owner: Option<&String>) -> Option<Fields<'_>> {
+        let type_of = |name| self.types(key).and_then(|types| types.get(name)).map_or("", String::as_str);
         self.statements.iter().find_map(|statement| match &statement.kind {
             Kind::Rows { table, columns, start, first_line, .. } if *table == key.table && !key.columns.is_empty() => {
-                let places = key.columns.iter().chain(owner).map(|name| columns.iter().position(|it| it == name));
+                let names = key.columns.iter().chain(owner);
+                let places = names.map(|name| Some((columns.iter().position(|it| it == name)?, type_of(name))));
                 Some(Fields { places: places.collect::<Option<_>>()?, start: *start, first_line: *first_line })
             }
             _ => None,
@@ -106,8 +121,22 @@ impl Dump<'_> {
         file.seek(SeekFrom::Start(fields.start))?;
         let mut records = Records::new(file, RECORD_BYTES_MAX).after_line(fields.first_line - 1);
         while records.advance()? {
-            take(records.line(), &Vec::from_iter(fields.places.iter().filter_map(|&at| records.fields().nth(at))));
+            let values = fields.places.iter().filter_map(|&(at, of)| Some(unpadded(records.fields().nth(at)?, of)));
+            take(records.line(), &Vec::from_iter(values));
         }
         Ok(())
     }
+}
+
+/// PostgreSQL keeps the padding that each value came with, so a child may have other padding than its parent.
+fn unpadded<'row>(mut value: &'row [u8], of: &str) -> &'row [u8] {
+    let padding = match of {
+        "bpchar" => b" ",
+        "numeric" if value.contains(&b'.') && !value.iter().any(u8::is_ascii_alphabetic) => b"0",
+        _ => return value,
+    };
+    while let Some(rest) = value.strip_suffix(padding) {
+        value = rest;
+    }
+    value.strip_suffix(b".").filter(|_| of == "numeric").unwrap_or(value)
 }
