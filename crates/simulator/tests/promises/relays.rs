@@ -57,6 +57,7 @@ fn what_a_relay_alters_is_dropped_and_comes_direct() -> Script {
         cluster.run_for(millis(1000))?;
         assert!(forged.get() > 0);
         assert_eq!(cluster.scan(low, berths).transcript, cluster.scan(top, berths).transcript);
+        cluster.tap_with_detours(|_, _, _| {});
         cluster.finish()?;
     }
     Ok(())
