@@ -13,19 +13,24 @@ Right outcome: the one visible row, as with one port.
 
 import psycopg2
 from _hidden import reader_of_view
-from defaults import cluster, not_staged, sql, verdict
+from defaults import cluster, connect, not_staged, sql, verdict
 
 
 def answer(toml):
     with cluster(toml) as (folder, sites):
         guest = reader_of_view(sites["A"])
-        try:
-            return sql(guest, "SELECT id FROM shown WHERE ref::integer = 17")
-        except psycopg2.Error as error:
-            return str(error).splitlines()[0]
+        return [outcome(it) for it in (guest, connect(sites["A"]))]
 
 
-if (control := answer("[sites]\nA = 1\n")) != [(1,)]:
+def outcome(reader):
+    try:
+        return sql(reader, "SELECT id FROM shown WHERE ref::integer = 17")
+    except psycopg2.Error as error:
+        return str(error).splitlines()[0]
+
+
+if (control := answer("[sites]\nA = 1\n")) != [[(1,)]] * 2:
     not_staged(f"with one port: {control}")
-seen = answer("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n")
-verdict("SECRET" in str(seen), f"with two ports: {seen}")
+# Without a copy the role would be refused, whatever the rows say.
+seen = answer('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n[report_copies.published]\nB = ["A"]\n')
+verdict(seen != control, f"with two ports, the role and an administrator got {seen}")
