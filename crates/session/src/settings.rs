@@ -196,7 +196,7 @@ impl Settings {
         }
         match name {
             SCOPE => self.has_own_scope = true,
-            "datestyle" => self.has_jdbc_date_style = value == "ISO",
+            "datestyle" => self.has_jdbc_date_style |= value == "ISO",
             "application_name" => self.has_jdbc_name = value == "PostgreSQL JDBC Driver",
             "tidemark.max_lag" => self.has_own_max_lag = given.is_some(),
             ROW_SECURITY => self.follow_row_security()?,

@@ -103,6 +103,8 @@ fn what_a_backup_says_of_direct_connections_is_taken_and_has_no_effect() {
 fn only_a_pipeline_that_jdbc_may_have_cut_is_refused() {
     let (cluster, mut other) = start();
     let mut jdbc = Wire::log_in(&cluster.dsn("A"), &[("DateStyle", "ISO")]).0;
+    // An application's own SET does not change which driver it has.
+    assert!(jdbc.query("SET DateStyle = 'ISO, MDY'").replies().ends_with("idle"));
     let send = |wire: &mut Wire, id: &str, count: usize| {
         wire.name(id);
         (1..count).for_each(|_| _ = wire.statement("UPDATE stock SET free = free + 1 WHERE id = 1", &[]));
