@@ -35,7 +35,8 @@ The bug of a [folder that is put back](bugs/rolled_back_site_saves_no_more.md) s
 | is anywhere else | no |
 | has saved to a folder that is now empty | no |
 
-The mark of a copy is erased when the backup grows by an entry that its log got after the copying, so one node of a running site can be moved freely. Otherwise it takes
+The mark of a copy is erased when it sees the backup grow by an entry that its log got after the copying, so one node of a running site can be moved.
+At first it was enough that the backup had such an entry. But a copy that was behind gets those from the other copies. Otherwise it takes
 `tidemark backup --resume`. A flag of the node was rejected: it would stay in the unit file, and be copied with it.
 
 The machine is `/etc/machine-id` with the node's host in the cluster file. The host name was rejected, since a container gets a new one at each start.

@@ -75,7 +75,7 @@ impl Origin {
         self.change(|note| note.saved_to = Some(url.to_owned()));
     }
 
-    /// The site's backup has the entry `last` as this folder's log does. If that came after the copying, it is of the site that saves.
+    /// The site's backup has just grown to the entry `last`, which this folder's log has. If that came after the copying, it is of the site that saves.
     pub(crate) fn note_saved(&self, last: LogIndex) {
         self.change(|note| {
             if note.copied_at.take_if(|it| *it < last).is_some() {

@@ -60,6 +60,8 @@ pub struct Saver {
     tenure: Option<Tenure>,
     /// The last that was found to end in a gap. An idle site finds that again until it has something to save.
     broken_chain: Option<Chain>,
+    /// What `head` named when it last looked as a follower.
+    watched: Option<SegmentName>,
     /// Since when it has found no `head` as a follower.
     headless_since: Option<Instant>,
     /// The last that was found to have writes which this node's folder lacks.
@@ -107,6 +109,7 @@ impl Saver {
             head_due: Instant::now(),
             tenure: None,
             broken_chain: None,
+            watched: None,
             headless_since: None,
             further_chain: None,
             base: None,
@@ -135,7 +138,9 @@ impl Saver {
                 self.headless_since = None;
                 source.origin().note_saving_to(&settings.to);
             }
+            // It must see the chain grow. A copy that was behind gets older entries from the other copies too.
             if let Some(Head { segment, .. }) = head
+                && self.watched.replace(segment).is_some_and(|before| before != segment)
                 && self.job.goes_on_from(segment, source.log().state()?.last.index).unwrap_or(false)
             {
                 source.origin().note_saved(segment.last);
@@ -199,9 +204,6 @@ impl Saver {
             let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, follow);
             let applied = self.job.synced_standing()?.entry.index;
             let goes_on = self.job.goes_on_from(segment, applied)?;
-            if goes_on {
-                source.origin().note_saved(segment.last);
-            }
             self.job.require_home()?;
             if goes_on && let Some(Segment { former, .. }) = bucket.value_if_sound(&chain.segment(segment))? {
                 return Ok(Tenure::new(Head { chain, segment, founding }, former));

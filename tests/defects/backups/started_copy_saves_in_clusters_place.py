@@ -3,20 +3,31 @@
 Class: loss
 Promise: docs/continuous-backups.md: a copy at another path or on another machine saves nothing until the operator says so.
 Cause: a copy whose log went on from the backup was taken for the cluster.
-Right outcome: the backup stays the real cluster's, also after the copy has restarted. After `backup --resume` it is the copy's.
+Right outcome: the backup stays the real cluster's, also after the copy has restarted, and under a leader whose folder was behind.
+After `backup --resume` it is the copy's.
 """
 
 import shutil
 
 from _continuous import await_saved, becomes, is_saved, position, restored, said, store
 from _limits import must, patiently, up
-from defaults import cluster, connect, sql, tidemark, verdict
+from defaults import cluster, connect, not_staged, sql, status, tidemark, verdict
+
+BEHIND = "A-3"
 
 
 def write(site, who):
     patiently(site, f"INSERT INTO t VALUES ('A', '{who}')")
     sql(connection := connect(site), "UPDATE t SET who = who")
     return connection
+
+
+def is_led_by_laggard():
+    leader = status(copy, "A").get("leader")
+    if leader not in (None, BEHIND):
+        must(copy, "fault", "kill", leader)
+        becomes(lambda: status(copy, "A").get("leader") not in (None, leader), 30), must(copy, "fault", "start", leader)
+    return leader == BEHIND
 
 
 def rows():
@@ -26,13 +37,15 @@ def rows():
 
 with store() as (_, url), cluster(f'[sites]\nA = 3\n[backup]\nto = "{url}"\n', "--memory", "256") as (folder, sites):
     sql(connect(sites["A"]), "CREATE TABLE t (port text, who text, PRIMARY KEY (port, who))")
-    await_saved(url, write(sites["A"], "first"))
+    must(folder, "fault", "kill", BEHIND), await_saved(url, write(sites["A"], "first"))
     must(folder, "down"), shutil.copytree(folder, copy := f"{folder}.copy")
     try:
         for who in "rehearsal", "restarted":
             tidemark(copy, "down")
             at = position(write(up(copy)["A"], who))
             becomes(lambda at=at: "--resume" in said(tidemark(copy, "status")) or is_saved(url, at, limit=0), 60)
+        becomes(is_led_by_laggard, 120) or not_staged(f"{BEHIND} never led")
+        becomes(lambda: "--resume" in said(tidemark(copy, "status")) or is_saved(url, at, limit=0), 60)
         before = rows()
         tidemark(copy, "backup", "--resume"), is_saved(url, at, limit=60)
     finally:
