@@ -4,7 +4,7 @@
 //! even that, as if the operator were mistaken. What it commits counts only as far as it has reached some survivor's store.
 //! When the retirement is over, the site's machines are taken away, and the usual checks of a run's end judge the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +61,8 @@ pub(crate) struct Retiring {
     pub sudden: Option<SuddenLoss>,
     /// The plans of its changes, as far as any survivor has been seen to take them.
     pub plans: Vec<Arc<Plan>>,
+    /// Each site whose retirement has been asked for, and its heir.
+    pub heirs: BTreeSet<(String, String)>,
 }
 
 /// Which writes of a lost site must still be there, as the survivors' disks tell it.
@@ -71,6 +73,8 @@ pub(crate) struct Remains {
     pub given_up_at: Duration,
     sudden: Option<SuddenLoss>,
     newest: BTreeMap<Bytes, Position>,
+    /// The same for all the survivors' copies, also those that were dropped before the loss.
+    newest_ever: BTreeMap<Bytes, Position>,
     /// After a sudden loss: how far each lane has been seen to get at each holder.
     streams: BTreeMap<SiteId, [Position; 2]>,
 }
@@ -88,6 +92,11 @@ impl Remains {
         let has_passed = |site| self.streams.get(&site).is_some_and(|last| position <= last[position.lane() as usize]);
         self.newest.get(key).is_some_and(|&newest| position <= newest)
             || self.sudden.iter().any(|it| it.had_left(fragment) || it.holders(fragment).any(has_passed))
+    }
+
+    /// Whether a survivor could ever have read this version, even if only in a copy that it has dropped since.
+    pub fn was_ever_copied(&self, key: &[u8], position: Position) -> bool {
+        self.newest_ever.get(key).is_some_and(|&newest| position <= newest)
     }
 
     /// Whether the copy that was kept has part of a reseed. Its rows are from no one moment, so there is no model of them.
@@ -203,7 +212,12 @@ impl Simulation {
             }
         }
         let given_up_at = self.retiring.first_asked_at.unwrap_or(Duration::MAX);
-        Some(Remains { site: loss.site, loss, given_up_at, sudden, newest, streams })
+        let mut newest_ever = BTreeMap::<_, Position>::new();
+        for ((_, key), &position) in &self.retiring.newest {
+            let newest = newest_ever.entry(key.clone()).or_default();
+            *newest = position.max(*newest);
+        }
+        Some(Remains { site: loss.site, loss, given_up_at, sudden, newest, newest_ever, streams })
     }
 
     /// A lost site's clock may have gone anywhere since, so its commits do not count.
@@ -347,6 +361,7 @@ impl Simulation {
             self.placement().site_name(site),
             retirement.heirs
         );
+        self.retiring.heirs.extend(retirement.heirs.iter().map(|(site, heir)| (site.clone(), heir.clone())));
         let spec = PlacementSpec { number, ..retirement.last.placement.spec().clone() };
         retirement.last.placement = Placement::new(spec);
         if let Some(leader) = self.leader(site) {

@@ -50,7 +50,15 @@ impl Simulation {
             let stands_by = |other, placement: &Placement| {
                 let owners = [owner, placement.owner_of(site)];
                 let mut known = placement.owners().filter(|it| owners.contains(it));
-                known.any(|it| placement.standby_of(it) == Some(other) || placement.writers(it).contains(&other))
+                // An heir takes the place of a standby that is retired.
+                let is_in_place_of = |standby| {
+                    let (standby, heir) = (placement.site_name(standby), self.placement().site_name(other));
+                    self.retiring.heirs.contains(&(standby.into(), heir.into()))
+                };
+                known.any(|it| {
+                    placement.standby_of(it).is_some_and(|standby| standby == other || is_in_place_of(standby))
+                        || placement.writers(it).contains(&other)
+                })
             };
             let has_it = |other| {
                 other != site

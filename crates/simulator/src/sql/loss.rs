@@ -106,8 +106,10 @@ impl LostSite {
             // An orphan's copies have all been dropped, but one may have been filled after the deletion, and read.
             let may_leave_no_trace = self.absent.contains(bytes) || self.is_orphan(&key);
             let is_old_deletion = n.is_none() && may_leave_no_trace && !self.is_gathered_by(position);
+            // A survivor may have read it in an earlier copy.
+            let is_old_row = remains.was_ever_copied(bytes, position) && self.is_deleted_without_trace(bytes, position);
             has_left_some |= has_arrived && !remains.may_have_vanished(fragment);
-            if has_arrived || is_old_deletion {
+            if has_arrived || is_old_deletion || is_old_row {
                 match n {
                     Some(n) => model.rows.insert(key, n),
                     None => model.rows.remove(&key),
@@ -127,6 +129,12 @@ impl LostSite {
             "the transaction at {position} lost its write to {lost_whole:?}, which is said to be whole: {request:#?}"
         );
         Ok(true)
+    }
+
+    /// Whether the kept copy may lack the version at `position` only because the lost site went on to delete the row.
+    fn is_deleted_without_trace(&self, key: &Bytes, position: Position) -> bool {
+        let mut later = self.writes.range(position..).take_while(|(at, _)| !self.is_gathered_by(**at));
+        self.absent.contains(key) && later.any(|(_, writes)| writes.get(key) == Some(&None))
     }
 
     pub fn is_gathered_by(&self, position: Position) -> bool {
@@ -154,4 +162,33 @@ fn last_column(bytes: &[u8]) -> Value {
     std::iter::from_fn(|| (!reader.is_empty()).then(|| reader.read().expect("the row is sound")))
         .last()
         .unwrap_or(Value::Null)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::Tick;
+
+    use super::*;
+
+    #[test]
+    fn only_its_own_later_deletion_explains_a_version_that_the_kept_copy_lacks() {
+        let at = |tick| Position { tick: Tick(tick), ..Position::MIN };
+        let [row, other] = [&b"row"[..], b"other"].map(Bytes::from_static);
+        let is_explained = |writes: &[(u64, &Bytes, Option<i64>)], is_absent: bool| {
+            let writes = writes
+                .iter()
+                .chain(&[(5, &row, Some(1))])
+                .map(|&(tick, key, n)| (at(tick), [(key.clone(), n)].into()))
+                .collect();
+            let absent = is_absent.then(|| row.clone()).into_iter().collect();
+            let site = LostSite { writes, absent, gathered_at: Some(at(10)), ..LostSite::default() };
+            site.is_deleted_without_trace(&row, at(5))
+        };
+        assert!(is_explained(&[(6, &row, Some(2)), (7, &row, None)], true));
+        assert!(!is_explained(&[(7, &row, None)], false), "the copy has the row, so it stopped short of this version");
+        assert!(!is_explained(&[(6, &row, Some(2))], true), "the row was never deleted");
+        assert!(!is_explained(&[(4, &row, None)], true), "it was deleted only before");
+        assert!(!is_explained(&[(7, &other, None)], true), "another row was deleted");
+        assert!(!is_explained(&[(11, &row, None)], true), "it was deleted only after the gathering");
+    }
 }
