@@ -90,10 +90,10 @@ Of 4800 new seeds of ten kinds, three failed. Each costs only time, and none is 
 
 ## The search at `91cf2b43`
 
-Of the first 3,350 new seeds, three failed. **None has been traced**, so each may be the product's fault or the check's. At `6da57b33`, 990001490 fails, 990002375 passes, 990002488 passes.
+Of the first 3,350 new seeds, three failed. All three failed at `9dc97aed` too, and were traced there and mended. At `6da57b33`, 990001490 fails, 990002375 passes, 990002488 passes.
 
-| seed | what the check said |
-| --- | --- |
-| `--reshape --retire` 990001490 | A write had waited for the standby, which lacks its row. 950020637, above, looks the same. |
-| `--upgrade` 990002375 | A request's answer is not that of the serial order. |
-| `--upgrade` 990002488 | A change of placement stays at `fill` after a minute with no fault. |
+| seed | what the check said | cause |
+| --- | --- | --- |
+| `--reshape --retire` 990001490 | A write had waited for the standby, which lacks its row. 950020637, above, looks the same, but has no retirement. | The check [overlooked the standby's heir](bugs/check_overlooks_heir_of_standby.md). |
+| `--upgrade` 990002375 | A request's answer is not that of the serial order. | The check [forgot a deleted row](bugs/check_forgets_row_deleted_before_kept_copy.md). |
+| `--upgrade` 990002488 | A change of placement stays at `fill` after a minute with no fault. | [A reseed was slow](bugs/reseed_held_to_half_a_window.md). |

@@ -15,7 +15,7 @@ rate times the length of a reseed exceeds the stream's limit.
 | Let the holder take the stream at once, and fill in the past behind it | It ends, but the holder's mark then no longer says what it has, and the read rule and the clock would both need an exception. |
 | **Let the reseed follow the stream** | Chosen. The holder merges versions by position anyway, so updates from the stream go into the same chunks as the scan's. The holder's side does not change. |
 
-A reseed now ends if the link is faster than the site writes. Chunks used to go one at a time; they now have a window, of which the scan may fill half.
+A reseed now ends if the link is faster than the site writes. Chunks used to go one at a time; they now have a window, of which the scan may fill half, or [all while the stream is idle](bugs/reseed_held_to_half_a_window.md).
 In the outside test, 60 MB behind a 150 ms link with the stream limited to 2 MiB, the holder caught up 3 s after the heal, with one reseed.
 
 **What went wrong on the way.** My first script for this passed on the old code: its scan was too quick to be outrun. Once it failed there, it failed on

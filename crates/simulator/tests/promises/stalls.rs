@@ -55,6 +55,27 @@ fn a_fill_whose_chunks_are_confirmed_promptly_is_not_held_to_an_eighth_of_the_wi
     Ok(())
 }
 
+/// The rows are 60 kB, and the round trip is 80 ms. With half of the window it takes 2 s.
+#[test]
+fn a_reseed_has_the_whole_window_while_the_stream_is_idle() -> Script {
+    let mut mix = Mix::quiet(plan());
+    let sizes = &mut mix.tuning.sizes;
+    (sizes.stream_bytes_max, sizes.in_flight_bytes_max, sizes.packet_bytes) = (500, 4000, 200);
+    let mut cluster = start_with(mix)?;
+    let (berths, holder) = (cluster.place("berths", "TOP"), members(MIDDLE)[0]);
+    cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
+    for key in 0..250 {
+        cluster.write(members(TOP)[0], vec![Op::Put { place: berths, key, padding: 200 }])?;
+    }
+    cluster.run_for(millis(6000))?;
+    cluster.heal()?;
+    assert!(cluster.run_until(millis(60_000), |it| it.count_versions(holder, berths) > 0)?);
+    let began = cluster.now();
+    assert!(cluster.run_until(millis(60_000), |it| it.count_versions(holder, berths) >= 250)?);
+    assert!(cluster.now() - began < millis(1700), "the reseed took {:?}", cluster.now() - began);
+    Ok(())
+}
+
 /// The follower has the outcome, but is cut off before it hears that the other sites have the change.
 #[test]
 fn an_answer_that_waits_for_holders_does_not_also_wait_for_the_log_after_a_snapshot() -> Script {

@@ -67,6 +67,8 @@ struct Pass {
     followed: StreamNumber,
     /// How much of it has been read since the window last had room.
     overflow_bytes: usize,
+    /// The last chunk that has something of the stream.
+    streamed_in: Option<u64>,
     /// For the next chunk.
     gathered: Gathered,
     window: Window<ReseedChunk>,
@@ -130,7 +132,7 @@ impl Reseed {
         }
         let chunks = pass.window.take_due(host.now, &context.tuning);
         host.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(chunk))));
-        Ok(pass.is_window_open(context.tuning.sizes.in_flight_bytes_max / 2) || pass.window.can_send(&context.tuning))
+        Ok(pass.has_room_for_scan(context) || pass.window.can_send(&context.tuning))
     }
 }
 
@@ -151,6 +153,7 @@ impl Pass {
             whole_under: since.is_none().then(|| context.base_plan.placement.spec().number),
             followed: state.outbox.last,
             overflow_bytes: 0,
+            streamed_in: None,
             gathered: Gathered::default(),
             window: Window::default(),
             end: None,
@@ -172,7 +175,14 @@ impl Pass {
         replica.stored >= self.base_entry
             && !replica.view.large_updates.iter().any(|update| self.uninstalled.contains(&update.position))
             && self.followed == replica.state.outbox.last
-            && self.is_window_open(context.tuning.sizes.in_flight_bytes_max / 2)
+            && self.has_room_for_scan(context)
+    }
+
+    /// The scan leaves half of the window to the stream, for as long as anything of that is unconfirmed.
+    fn has_room_for_scan(&self, context: &Context) -> bool {
+        let first_unconfirmed = self.progress.chunk - self.window.chunk_count() as u64;
+        let is_shared = self.streamed_in >= Some(first_unconfirmed);
+        self.is_window_open(context.tuning.sizes.in_flight_bytes_max / if is_shared { 2 } else { 1 })
     }
 
     /// Whether there is more to gather, and less than `bytes_max` is unconfirmed.
@@ -180,7 +190,7 @@ impl Pass {
         self.end.is_none() && self.window.bytes() < bytes_max
     }
 
-    /// Reads the stream first, since it does not wait, and lets the scan fill only half of the window.
+    /// Reads the stream first, since it does not wait.
     fn gather(&mut self, context: &Context, host: &Host, holder: SiteId, recent: &Recent) -> Result<(), DiskError> {
         let (state, store) = (&host.replica.state, &*host.replica.view.store);
         let chunk_bytes = context.tuning.sizes.packet_bytes;
@@ -262,6 +272,7 @@ impl Pass {
 
     fn add_part(&mut self, context: &Context, item: &Item, holder: SiteId, state: &SiteState) {
         if let Some(part) = item.part_for(&[holder], context.placement()) {
+            self.streamed_in = Some(self.progress.chunk);
             self.add(part, state, context.tuning.sizes.packet_bytes);
         }
     }
