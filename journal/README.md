@@ -100,7 +100,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A profile-guided build](guided-build.md)
 - [A clock that is wrong by years](wrong-clocks.md)
 - [The simulator](simulator.md), and [the bugs that only a seed guarded](bugs-that-only-seeds-guarded.md)
-- [A gate of five minutes, and scripts that must stage their faults](the-gate.md)
+- [A gate of five minutes, and scripts that must stage their faults](the-gate.md), and [one queue for all tests](one-queue.md)
 - [Asserting the invariants of consensus and of the commit path](asserted-invariants.md)
 - [The model check and the fuzzers](model-check-and-fuzzing.md)
 - [Judging a real cluster from outside](verify.md)
