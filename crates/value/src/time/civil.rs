@@ -13,6 +13,8 @@ use crate::{Result, SqlError};
 
 /// The first day that PostgreSQL has no `date` for, counted from 2000-01-01.
 const POSTGRESQL_DAYS_END: i64 = 2_145_031_949;
+/// Dates fall on the same days of the week again after 400 years.
+const CALENDAR_CYCLE_SECONDS: i64 = 146_097 * 86_400;
 
 impl Timestamp {
     /// The start of its day.
@@ -73,8 +75,11 @@ impl Timestamp {
         let zone = jiff::tz::db().get(name).ok().filter(|zone| !zone.is_unknown());
         let zone =
             zone.ok_or_else(|| SqlError::invalid_parameter(format!("time zone \"{name:.63}\" not recognized")))?;
-        let instant = jiff::Timestamp::from_second(self.unix_micros().div_euclid(SECOND))
-            .map_err(|_| SqlError::unsupported("a time zone after the year 9999", "Leave the time in UTC."))?;
+        // jiff ends within the year 9999. A zone's last rule repeats as the calendar does.
+        let seconds = self.unix_micros().div_euclid(SECOND);
+        let cycles = (seconds / CALENDAR_CYCLE_SECONDS - 2).max(0);
+        let instant = jiff::Timestamp::from_second(seconds - cycles * CALENDAR_CYCLE_SECONDS)
+            .map_err(|_| out_of_range("timestamp"))?;
         // The database is kept exact only from then on, and its builds differ on what came before.
         let is_fixed =
             name.eq_ignore_ascii_case("utc") || name.get(..4).is_some_and(|it| it.eq_ignore_ascii_case("etc/"));

@@ -2,6 +2,7 @@
 
 mod array_text;
 mod binary;
+mod float_text;
 mod nan;
 mod text_input;
 mod text_output;

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::io::Write;
 
-use super::array_text;
+use super::{array_text, float_text};
 use crate::Value;
 
 pub fn write_text(value: &Value, out: &mut Vec<u8>) {
@@ -22,8 +22,8 @@ impl fmt::Display for Value {
             Self::Bool(truth) => formatter.write_str(if *truth { "t" } else { "f" }),
             Self::Int(number) => number.fmt(formatter),
             Self::Numeric(number) => number.fmt(formatter),
-            Self::Float(number) => write_float(*number, f64::DIGITS, formatter),
-            Self::Real(number) => write_float(*number, f32::DIGITS, formatter),
+            Self::Float(number) => float_text::write(*number, f64::DIGITS, formatter),
+            Self::Real(number) => float_text::write(*number, f32::DIGITS, formatter),
             Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => text.fmt(formatter),
             Self::Reference(reference) => reference.name.fmt(formatter),
             Self::Time(micros) => crate::time::write_clock(formatter, micros.unsigned_abs()),
@@ -49,24 +49,5 @@ impl fmt::Display for Value {
             Self::Bytea(bytes) => write!(formatter, "\\x{}", hex::encode(bytes)),
             Self::Array(elements) => array_text::write(elements, formatter),
         }
-    }
-}
-
-/// The fewest digits that read back as the same number, with an exponent if there are more than `whole_digits_max` before
-/// the point.
-fn write_float(
-    number: impl Into<f64> + Copy + fmt::Display + fmt::LowerExp,
-    whole_digits_max: u32,
-    formatter: &mut fmt::Formatter<'_>,
-) -> fmt::Result {
-    if number.into().is_infinite() {
-        return formatter.write_str(if number.into() < 0.0 { "-Infinity" } else { "Infinity" });
-    }
-    let scientific = format!("{number:e}");
-    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
-        Some((digits, exponent)) if !(-4..whole_digits_max.cast_signed()).contains(&exponent) => {
-            write!(formatter, "{digits}e{exponent:+03}")
-        }
-        _ => write!(formatter, "{number}"),
     }
 }
