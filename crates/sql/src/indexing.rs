@@ -12,10 +12,11 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Direction, Fragment, OwnerId, Page, Row, Span, encoding};
-use tidemark_value::Value;
+use tidemark_value::{SqlError, Value};
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
 use crate::error::{Result, fail, sqlstate};
+use crate::run::{describe_entry, index_entry};
 use crate::validation::{first_duplicate, give_verdict, lacks_verdict, note_suspect};
 
 /// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
@@ -41,6 +42,9 @@ pub struct Progress {
     /// Whether a write has broken the rule on trial. The next step gives the verdict.
     #[cbor(n(4), default)]
     pub is_spoilt: bool,
+    /// If it has failed because the index's texts fail on a row.
+    #[n(5)]
+    pub error: Option<SqlError>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -51,7 +55,7 @@ pub enum Stage {
     Building,
     #[n(1)]
     Built,
-    /// An older row has an entry that is too long, or breaks a rule on trial, so the part is not built. See [`try_again`].
+    /// An older row has an entry that does not fit, or breaks a rule on trial, so the part is not built. See [`try_again`].
     #[n(2)]
     Failed,
 }
@@ -181,13 +185,13 @@ pub fn first_two(mut span: Span, access: &mut dyn Access) -> Result<Vec<(Bytes, 
     Ok(page.rows)
 }
 
-/// Gives `take` the entry, the key and the values of each of an owner's rows, for as long as it wants more.
+/// Gives `take` the entry, if any, and the values of each of an owner's rows, for as long as it wants more.
 pub fn entries_by_scan(
     table: &Table,
     index: &Index,
     owner: OwnerId,
     access: &mut dyn Access,
-    mut take: impl FnMut(IndexEntry, &Bytes, &[Value]) -> Result<bool>,
+    mut take: impl FnMut(Option<IndexEntry>, &[Value], &mut dyn Access) -> Result<bool>,
 ) -> Result {
     let mut span = Fragment { table: table.id, owner }.span();
     let mut row = vec![Value::Null; table.columns.len()];
@@ -196,7 +200,7 @@ pub fn entries_by_scan(
         for (key, stored) in &page.rows {
             access.spend(2 + row.len() as u32 / 2)?;
             table.decode(key, &stored.value, access.placement(), &mut row)?;
-            if !take(index.entry(owner, &row), key, &row)? {
+            if !take(index_entry(table, index, owner, &row, access)?, &row, access)? {
                 return Ok(());
             }
         }
@@ -220,13 +224,15 @@ fn build_page(
     for (key, stored) in &page.rows {
         access.spend(4 + row.len() as u32)?;
         table.decode(key, &stored.value, access.placement(), &mut row)?;
-        let entry = index.entry(owner, &row);
+        let Some(entry) = index_entry(table, index, owner, &row, access)? else { continue };
         if !entry.fits() {
-            progress.stage = Stage::Failed;
+            (progress.stage, progress.error) = (Stage::Failed, entry.error.map(|error| *error));
             break;
         }
         if rival(table, index, &entry, Some(key), access)?.is_some() {
-            progress.duplicate.get_or_insert_with(|| table.describe_values(&index.columns, &row));
+            if progress.duplicate.is_none() {
+                progress.duplicate = Some(describe_entry(table, index, &row, access)?);
+            }
             if index.is_validating() {
                 note_suspect(index, &entry, access)?;
             }

@@ -16,6 +16,7 @@ use tidemark_value::Value;
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
 use crate::error::Result;
 use crate::indexing::{self, PAGE_ROWS, STEP_BYTES};
+use crate::run::{describe_entry, index_entry};
 
 /// What one step has done.
 pub struct Step {
@@ -76,7 +77,7 @@ fn in_force(table: &Table) -> impl Iterator<Item = &Index> {
 fn add_entries(table: &Table, owner: OwnerId, key: &Bytes, row: &[Value], access: &mut dyn Access) -> Result<usize> {
     let mut bytes = 0;
     for index in in_force(table) {
-        let entry = index.entry(owner, row);
+        let Some(entry) = index_entry(table, index, owner, row, access)? else { continue };
         bytes += entry.key.len() + key.len();
         if !entry.fits() {
             indexing::give_up(index, owner, access)?;
@@ -98,7 +99,8 @@ fn check_entry(
     let (row_key, owner) = (table.indexed_row(key, value), Fragment::of(key).owner);
     let stored = access.get(&row_key)?;
     stored.iter().try_for_each(|stored| table.decode(&row_key, &stored.value, access.placement(), row))?;
-    let Some(entry) = stored.map(|_| index.entry(owner, row)).filter(|entry| entry.key == key) else {
+    let entry = stored.map(|_| index_entry(table, index, owner, row, access)).transpose()?.flatten();
+    let Some(entry) = entry.filter(|entry| entry.key == key) else {
         access.delete(key.clone())?;
         return Ok(None);
     };
@@ -110,7 +112,7 @@ fn check_entry(
     Ok(Some(format!(
         "{}: {} is in two rows, against {}",
         table.name,
-        table.describe_values(&index.columns, row),
+        describe_entry(table, index, row, access)?,
         index.name
     )))
 }

@@ -26,7 +26,7 @@ use tidemark_base::encoding::{self, Decodable, Encodable};
 use tidemark_base::{Access, Direction, Fragment, OwnerId, Position, SiteId, Span, TableId};
 use tidemark_value::{Context, SqlError, Value};
 
-use crate::catalog::{self, Catalog, Index, IndexEntry, RowRule, Table, VALIDATION};
+use crate::catalog::{self, Catalog, Index, IndexEntry, IndexForm, RowRule, Table, VALIDATION};
 use crate::compile::compile_rule;
 use crate::ddl;
 use crate::error::{Checked, Result, fail, sqlstate};
@@ -69,6 +69,8 @@ pub struct Validation {
     /// The [`Context::transaction`] of its statement.
     #[n(11)]
     pub(crate) transaction: Option<u64>,
+    #[n(12)]
+    pub(crate) form: Option<Box<IndexForm>>,
 }
 
 /// A transaction that is run for a validation. All but a renewal and a report are changes to the schema.
@@ -110,6 +112,8 @@ struct Verdict {
     stage: Stage,
     #[n(2)]
     duplicate: Option<String>,
+    #[n(3)]
+    error: Option<SqlError>,
 }
 
 impl Validation {
@@ -128,6 +132,7 @@ impl Validation {
             rule: None,
             obstacle: None,
             transaction: context.transaction,
+            form: None,
         }
     }
 
@@ -179,6 +184,7 @@ impl Validation {
                     return Ok(Finding::Failed(duplicated(&self.index, table, &values)));
                 }
                 _ if self.rule.is_some() && self.changed.contains(&owner) => {}
+                Some(Verdict { stage: Stage::Failed, error: Some(error), .. }) => return Ok(Finding::Failed(error)),
                 Some(Verdict { stage: Stage::Failed, .. }) => {
                     let too_long = || Index { name: self.index.clone(), ..index.clone() }.too_long();
                     return Ok(Finding::Failed(self.rule.as_ref().map_or_else(too_long, |(_, error)| error.clone())));
@@ -197,8 +203,8 @@ impl Validation {
     }
 
     /// Makes it the index that the statement asked for, once it has passed. The caller must then write `table`.
-    pub(crate) fn adopt(&self, table: &mut Table, kind: IndexKind, catalog: &mut Catalog) -> Result {
-        let mut index = table.indexes.remove(self.place_in(table).expect("it has passed"));
+    pub(crate) fn adopt(&self, table: &mut Table, wanted: Index, catalog: &mut Catalog) -> Result {
+        let index = table.indexes.remove(self.place_in(table).expect("it has passed"));
         for &owner in &self.changed {
             if let Some(values) = first_duplicate(table, &index, owner, catalog.access)? {
                 return Err(duplicated(&self.index, table, &values).into());
@@ -206,7 +212,7 @@ impl Validation {
         }
         self.forget(catalog)?;
         catalog.free_name(&index)?;
-        (index.name, index.kind) = (self.index.clone(), kind);
+        let index = Index { id: index.id, ..wanted };
         catalog.put_index(&index, table)?;
         table.indexes.push(index);
         Ok(())
@@ -221,7 +227,8 @@ impl Validation {
     /// Which of `table`'s indexes it is.
     fn place_in(&self, table: &Table) -> Option<usize> {
         let rule = self.rule.as_ref().map(|(rule, _)| rule);
-        let is_alike = |index: &Index| index.columns == self.columns && index.rule.as_ref() == rule;
+        let is_alike =
+            |index: &Index| index.columns == self.columns && index.form == self.form && index.rule.as_ref() == rule;
         table.indexes.iter().position(|index| index.is_validating() && index.name == self.name && is_alike(index))
     }
 
@@ -234,7 +241,13 @@ impl Validation {
         // An earlier run of the statement may have asked for another under this name, if the table has changed since.
         self.end(catalog)?;
         let mut table = (*catalog.named_table(&table.name)?).clone();
-        ddl::add_index(&mut table, self.name.clone(), self.columns.clone(), IndexKind::Validating, catalog)?;
+        ddl::add_index(
+            &mut table,
+            self.name.clone(),
+            (self.columns.clone(), self.form.clone()),
+            IndexKind::Validating,
+            catalog,
+        )?;
         catalog.new_table_id(&table.name)?;
         let rule = self.rule.as_ref().map(|(rule, _)| rule.clone());
         // Every write to the table is about to compile it.
@@ -298,7 +311,8 @@ pub fn give_last_verdict(index: &Index, owner: OwnerId, progress: &Progress, acc
 }
 
 fn write_verdict(index: &Index, owner: OwnerId, stage: Stage, progress: &Progress, access: &mut dyn Access) -> Result {
-    let verdict = Verdict { index: index.id, stage, duplicate: progress.duplicate.clone() };
+    let verdict =
+        Verdict { index: index.id, stage, duplicate: progress.duplicate.clone(), error: progress.error.clone() };
     Ok(access.put(verdict_key(&index.name, owner, access), encode(&verdict)).map(drop)?)
 }
 
@@ -397,7 +411,7 @@ pub fn first_duplicate(
             let (key, mut row) = (table.indexed_row(entry, &stored.value), vec![Value::Null; table.columns.len()]);
             let value = access.get(&key)?.map(|row| row.value).unwrap_or_default();
             table.decode(&key, &value, access.placement(), &mut row)?;
-            return Ok(Some(table.describe_values(&index.columns, &row)));
+            return crate::run::describe_entry(table, index, &row, access).map(Some);
         }
         if !page.advance(&mut rest, Direction::Forward) {
             return Ok(None);
@@ -414,7 +428,7 @@ pub fn duplicated(index: &str, table: &Table, values: &str) -> SqlError {
 
 /// For a write that would make a duplicate. It is no violation, since the index may never be made.
 fn undecided(table: &Table, index: &Index) -> SqlError {
-    let columns = table.column_names(&index.columns).join(", ");
+    let columns = index.names(&index.columns, table);
     let message = format!("a unique index on {} ({columns}) is being built, and this write would break it", table.name);
     fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
         .with_hint("Nothing was written. Retry when the statement that makes the index has ended.")

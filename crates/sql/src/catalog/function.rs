@@ -40,6 +40,9 @@ pub struct Function {
     /// Whether it has lost the default of [`Self::grants_in_force`].
     #[cbor(n(13), default)]
     pub is_revoked_from_public: bool,
+    /// From format 12 on. An earlier release stored `IMMUTABLE` as `STABLE`.
+    #[cbor(n(14), default)]
+    pub is_immutable: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -90,6 +93,23 @@ impl Function {
             grants.set(Privilege::Execute, EVERY_ROLE, true);
         }
         grants
+    }
+
+    pub fn volatility(&self) -> &'static str {
+        match (self.volatile, self.is_immutable) {
+            (true, _) => "VOLATILE",
+            (false, true) => "IMMUTABLE",
+            (false, false) => "STABLE",
+        }
+    }
+
+    /// All that decides its result, as a text.
+    pub fn behaviour(&self) -> String {
+        let arguments = self.arguments.iter().map(|it| {
+            format!("{} {}", it.name.as_deref().unwrap_or_default(), it.default.as_deref().unwrap_or_default())
+        });
+        let (arguments, language) = (Vec::from_iter(arguments).join(","), u8::from(self.language == Language::Sql));
+        format!("{} {arguments} {language} {} {} {}", self.signature(), self.volatility(), self.strict, self.body)
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = &Argument> {

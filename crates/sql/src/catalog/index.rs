@@ -4,7 +4,7 @@
 //! same writers and holders as their rows, and are fenced, replicated and versioned as those are.
 //!
 //! An entry's key is the fragment, the indexed columns, and whichever primary-key columns those leave out. Its value is
-//! the row's key without the fragment. A unique index is no different, so its validation can hold duplicates.
+//! the row's key without the fragment. Included columns end the key. A unique index is no different, so its validation can hold duplicates.
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -12,8 +12,9 @@ use tidemark_base::{Fragment, OwnerId, Span, TableId};
 use tidemark_value::{SqlError, Type, Value, key};
 
 use super::layout::KEY_BYTES_MAX;
-use super::{Table, TableColumn};
+use super::{IndexExpression, IndexForm, Table, TableColumn};
 use crate::error::{fail, sqlstate};
+use crate::plan::Formulas;
 use crate::syntax::schema_tree::IndexKind;
 
 /// Sorts after every entry of a fragment, as no column's encoding starts with it.
@@ -27,7 +28,7 @@ pub struct Index {
     pub id: TableId,
     #[n(2)]
     pub kind: IndexKind,
-    /// As they were declared.
+    /// As they were declared. Here and in `key`, a number may stand for an [expression](Self::expression).
     #[n(3)]
     pub columns: Vec<usize>,
     /// The order of the entries: the owner, then the columns of an entry's key.
@@ -45,6 +46,8 @@ pub struct Index {
     /// For each of `columns`, unless none was declared with more than its name. This is only shown.
     #[cbor(n(8), default)]
     pub styles: Vec<ColumnStyle>,
+    #[n(9)]
+    pub form: Option<Box<IndexForm>>,
     /// Set by the compiler while some part that this site holds is not built. The planner then does without the index.
     #[cbor(skip)]
     pub is_unbuilt: bool,
@@ -68,9 +71,9 @@ impl ColumnStyle {
     /// Under the collation "C", these order text as the usual classes do.
     pub const CLASSES: [&str; 3] = ["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"];
 
-    /// The columns of an index, by their `names`, as `CREATE INDEX` has them.
-    pub fn list<'name>(names: impl IntoIterator<Item = &'name str>, styles: &[Self]) -> String {
-        let column = |(at, name)| super::quoted(name) + &styles.get(at).map(Self::clauses).unwrap_or_default();
+    /// The columns of an index, each as SQL, as `CREATE INDEX` has them.
+    pub fn list(names: impl IntoIterator<Item = String>, styles: &[Self]) -> String {
+        let column = |(at, name): (usize, String)| name + &styles.get(at).map(Self::clauses).unwrap_or_default();
         Vec::from_iter(names.into_iter().enumerate().map(column)).join(", ")
     }
 
@@ -122,10 +125,19 @@ pub struct IndexEntry {
     pub key: Bytes,
     /// How many bytes of `key` no other entry may start with. None if the index is not unique, or a column is NULL.
     pub unique_bytes: Option<usize>,
+    /// Set if the index's texts fail on the row. Like one that is too long, such an entry cannot be stored.
+    pub error: Option<Box<SqlError>>,
 }
 
 impl Index {
-    pub fn new(name: String, id: TableId, kind: IndexKind, columns: Vec<usize>, table: &Table) -> Self {
+    pub fn new(
+        name: String,
+        id: TableId,
+        kind: IndexKind,
+        columns: Vec<usize>,
+        form: Option<Box<IndexForm>>,
+        table: &Table,
+    ) -> Self {
         let mut key = vec![table.key[0]];
         let mut extend = |more: &[usize]| {
             for column in more {
@@ -137,6 +149,9 @@ impl Index {
         };
         let width = extend(&columns);
         extend(&table.key);
+        // A query that needs one of the others reads the row.
+        let is_read_back = |&at: &usize| table.columns[at].of.is_indexable() && key::round_trips(table.columns[at].of);
+        extend(&Vec::from_iter(form.iter().flat_map(|it| &it.included).copied().filter(is_read_back)));
         Self {
             name,
             id,
@@ -147,6 +162,7 @@ impl Index {
             always_built: false,
             rule: None,
             styles: vec![],
+            form,
             is_unbuilt: false,
             is_retired: false,
         }
@@ -169,14 +185,70 @@ impl Index {
         self.kind == IndexKind::Constraint && self.is_in_force()
     }
 
-    pub fn entry(&self, owner: OwnerId, row: &[Value]) -> IndexEntry {
+    /// The one that a number in `columns` or `key` stands for, if that is no column's.
+    #[inline]
+    pub fn expression(&self, column: usize) -> Option<&IndexExpression> {
+        self.form.as_ref()?.expressions.get(column.checked_sub(IndexForm::FIRST_EXPRESSION)?)
+    }
+
+    pub fn predicate(&self) -> Option<&str> {
+        self.form.as_ref()?.predicate.as_deref()
+    }
+
+    pub fn included(&self) -> &[usize] {
+        self.form.as_ref().map_or(&[], |form| &form.included)
+    }
+
+    pub fn texts(&self) -> impl Iterator<Item = &String> {
+        self.form.iter().flat_map(|form| form.texts())
+    }
+
+    #[inline]
+    pub fn has_texts(&self) -> bool {
+        self.form.as_ref().is_some_and(|form| form.predicate.is_some() || !form.expressions.is_empty())
+    }
+
+    /// The columns that its texts read.
+    pub fn reads(&self) -> &[usize] {
+        self.form.as_ref().map_or(&[], |form| &form.reads)
+    }
+
+    /// Whether its definition names the column.
+    pub fn uses(&self, column: usize) -> bool {
+        [&self.columns, self.included(), self.reads()].iter().any(|columns| columns.contains(&column))
+    }
+
+    /// Its texts, if they have been compiled.
+    pub fn formulas(&self) -> Option<&Formulas> {
+        self.form.as_ref()?.compiled.0.get().map(|it| &**it)
+    }
+
+    /// The entry of a row that has one. Its expressions have given the `computed` values.
+    #[inline]
+    pub fn entry(&self, owner: OwnerId, row: &[Value], computed: &[Value]) -> IndexEntry {
         let (declared, rest) = self.key.split_at(self.width);
         let mut key = Fragment { table: self.id, owner }.prefix().to_vec();
-        declared[1..].iter().for_each(|&column| key::encode(&row[column], &mut key));
-        let is_bound = self.is_unique() && !declared.iter().any(|&column| row[column].is_null());
+        declared[1..].iter().for_each(|&column| key::encode(Self::value(column, row, computed), &mut key));
+        let is_bound = self.is_unique() && !declared.iter().any(|&column| Self::value(column, row, computed).is_null());
         let unique_bytes = is_bound.then_some(key.len());
         rest.iter().for_each(|&column| key::encode(&row[column], &mut key));
-        IndexEntry { key: key.into(), unique_bytes }
+        IndexEntry { key: key.into(), unique_bytes, error: None }
+    }
+
+    #[inline]
+    pub fn value<'row>(column: usize, row: &'row [Value], computed: &'row [Value]) -> &'row Value {
+        column.checked_sub(IndexForm::FIRST_EXPRESSION).map_or_else(|| &row[column], |at| &computed[at])
+    }
+
+    /// Some of its `columns` or `key`, for a message.
+    pub fn names(&self, columns: &[usize], table: &Table) -> String {
+        let name = |&at: &usize| self.expression(at).map_or_else(|| &*table.columns[at].name, |it| &it.source);
+        Vec::from_iter(columns.iter().map(name)).join(", ")
+    }
+
+    /// Why an entry that does not fit is refused.
+    pub fn refusal(&self, entry: &IndexEntry) -> SqlError {
+        entry.error.as_deref().cloned().unwrap_or_else(|| self.too_long())
     }
 
     /// Where an owner records how much of its part is built.
@@ -202,12 +274,16 @@ impl Index {
 
 impl IndexEntry {
     pub fn fits(&self) -> bool {
-        self.key.len() <= KEY_BYTES_MAX
+        self.key.len() <= KEY_BYTES_MAX && self.error.is_none()
     }
 
     /// Stands for an entry that does not fit. It is still too long, but takes little memory.
     pub fn cut_short(self) -> Self {
-        Self { key: Bytes::copy_from_slice(&self.key[..=KEY_BYTES_MAX]), unique_bytes: None }
+        Self {
+            key: Bytes::copy_from_slice(&self.key[..self.key.len().min(KEY_BYTES_MAX + 1)]),
+            unique_bytes: None,
+            ..self
+        }
     }
 
     pub fn value(row_key: &Bytes) -> Bytes {

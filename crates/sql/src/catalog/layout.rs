@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidemark_base::{Detail, Fragment, Placement, Summary};
 use tidemark_value::{Value, key, row};
 
-use super::Table;
+use super::{IndexForm, Table};
 use crate::error::{Checked, fail, sqlstate};
 
 /// Keys are copied into fences and read sets. PostgreSQL's own limit is about 2,700 bytes, after compression.
@@ -72,7 +72,7 @@ impl Table {
     fn is_forgotten(&self, column: usize) -> bool {
         self.columns[column].is_dropped()
             && self.rules_on_trial.is_empty()
-            && !self.indexes.iter().any(|index| index.columns.contains(&column))
+            && !self.indexes.iter().any(|index| index.uses(column))
     }
 
     /// Fills in all of `row`.
@@ -87,7 +87,10 @@ pub fn decode_key(columns: &[usize], encoded: &[u8], placement: &Placement, row:
     row[columns[0]] = Value::text(placement.owner_name(Fragment::of(encoded).owner));
     let mut rest = &encoded[Fragment::BYTES..];
     for &column in &columns[1..] {
-        row[column] = key::decode(&mut rest)?;
+        let value = key::decode(&mut rest)?;
+        if column < IndexForm::FIRST_EXPRESSION {
+            row[column] = value;
+        }
     }
     Ok(())
 }

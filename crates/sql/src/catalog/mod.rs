@@ -11,6 +11,7 @@ mod function;
 mod grants;
 mod history_start;
 mod index;
+mod index_form;
 mod layout;
 mod names;
 mod new_history;
@@ -28,6 +29,7 @@ pub use function::{Argument, Function, Language, Signature, signature};
 pub use grants::{EVERY_ROLE, Grants, Privilege};
 pub use history_start::HistoryStart;
 pub use index::{ColumnStyle, Index, IndexEntry, RowRule};
+pub use index_form::{IndexExpression, IndexForm};
 pub use layout::{decode_key, summarize};
 use minicbor::{Decode, Encode};
 pub use names::{
@@ -271,11 +273,12 @@ impl<'run> Catalog<'run> {
 
     /// Takes the index at `at` out of `table`, which the caller must then write.
     pub fn drop_index(&mut self, table: &mut Table, at: usize) -> Result<(), Stop> {
-        let index = table.indexes.remove(at);
+        let mut index = table.indexes.remove(at);
         self.free_name(&index)?;
         self.discard_rows(index.id)?;
         // No query reads a validation.
         if !index.is_validating() && !table.is_new() && !self.access.is_schema_change_immediate() {
+            index.form.iter_mut().for_each(|form| form.written_for = Some(RowRule::new(table, "true")));
             table.retired_indexes.push(Index { kind: IndexKind::Plain, ..index });
         }
         Ok(())

@@ -366,7 +366,9 @@ impl Table {
     }
 
     fn first_unique_index(&self, columns: &[usize]) -> Option<&Index> {
-        self.indexes.iter().find(|it| it.is_in_force() && it.is_unique() && are_same(&it.columns, columns))
+        self.indexes
+            .iter()
+            .find(|it| it.is_in_force() && it.is_unique() && !it.has_texts() && are_same(&it.columns, columns))
     }
 
     /// Whether its primary key or one of its UNIQUE constraints has this name.

@@ -54,7 +54,8 @@ impl Compiler<'_> {
             Resolved::Other(arguments) => self.builtin_call(&call.name, arguments),
             Resolved::User(Invocation { function, callee, arguments }) => match function.results[..] {
                 [(_, of)] if !function.returns_set && function.returned_table.is_none() => {
-                    Ok(Typed::new(Expr::Call { callee, volatile: function.volatile, arguments }, of))
+                    let (volatile, function) = (function.volatile, function.signature().into());
+                    Ok(Typed::new(Expr::Call { callee: callee as u32, function, volatile, arguments }, of))
                 }
                 _ => Err(only_in_from(&call.name).into()),
             },
@@ -144,6 +145,9 @@ impl Compiler<'_> {
                 ),
             }
             .into());
+        }
+        if matches!(name, "pg_typeof" | "version" | "pg_is_in_recovery") {
+            self.note_folded(None);
         }
         Ok(match (name, &types[..]) {
             ("coalesce" | "greatest" | "least", []) => return Err(syntax_error("syntax error at or near \")\"").into()),

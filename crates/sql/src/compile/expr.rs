@@ -89,7 +89,11 @@ impl Compiler<'_> {
 
     pub fn subquery_columns(&mut self, written: &tree::Select, kind: SubqueryKind) -> Result<(Subquery, Vec<Column>)> {
         if self.refuses_subqueries {
-            return Err(unsupported("a subquery in a CHECK or a DEFAULT", "Use a function.").into());
+            return Err(unsupported(
+                "a subquery in a CHECK, a DEFAULT or an index",
+                "In a CHECK or a DEFAULT, use a function.",
+            )
+            .into());
         }
         let (first_slot, first_reference, volatile_calls) =
             (self.allocate(0), self.references.len(), self.volatile_calls);

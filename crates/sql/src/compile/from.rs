@@ -157,6 +157,7 @@ impl Compiler<'_> {
     /// A table, with the indexes marked that the planner must do without for now.
     pub fn table_to_scan(&mut self, name: &Name) -> Result<Arc<Table>> {
         let mut table = self.catalog.existing_table(name)?;
+        self.compile_indexes(&table)?;
         let owners = table.owners(self.catalog.access.placement());
         for index in
             Arc::make_mut(&mut table).indexes.iter_mut().filter(|index| !index.always_built && !index.is_validating())

@@ -12,7 +12,8 @@
 //! - Whose rows a statement means: `reach`.
 //!
 //! The `planner` works on what those have compiled. For it, `seek` finds a scan's keys in the `terms` of its condition, `seek_order`
-//! its direction, and `summary` how much of each row is needed.
+//! its direction, and `summary` how much of each row is needed. `index` compiles the texts of indexes, and `implication` tells whether
+//! a partial one has all the rows that are wanted.
 
 mod aggregate;
 mod arbiter;
@@ -23,6 +24,8 @@ mod constants;
 mod copies;
 mod expr;
 mod from;
+mod implication;
+mod index;
 mod intrinsic;
 mod join;
 mod joined_write;
@@ -55,6 +58,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_base::{Access, TableId};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
 
+pub use index::{examine_form, formulas_of, may_fail};
+pub use output::default_name;
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
 pub use stored::{
@@ -141,6 +146,8 @@ struct Compiler<'run> {
     uses: Uses,
     /// Whether it has called a function that reads the session or the schema.
     has_system_call: bool,
+    /// Set while an index's text is compiled: whether something that is not immutable has been folded.
+    has_mutable_constant: Option<bool>,
     /// Of the statement being compiled, if one is.
     memos: Option<Vec<Slot>>,
     /// In a `CHECK` or a `DEFAULT`.
@@ -277,6 +284,7 @@ impl<'run> Compiler<'run> {
             planning: planner::Planning::default(),
             volatile_calls: 0,
             has_system_call: false,
+            has_mutable_constant: None,
             uses: Uses::default(),
             memos: None,
             refuses_subqueries: false,
@@ -471,6 +479,7 @@ impl<'run> Compiler<'run> {
 
     /// An operation that fails is left for run time. See [`constants`].
     fn fold(&mut self, expr: Expr) -> Result<Expr> {
+        self.note_folded(Some(&expr));
         let (access, cost) = (&mut *self.catalog.access, &mut self.folding_cost);
         if *cost >= FOLDING_COST_MAX {
             return Ok(expr);

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use tidemark_value::{Type, Value};
 
+use super::implication::implies;
 use super::seek_order::Freedom;
 use super::terms::{conjunction, split_terms, terms_of};
-use crate::catalog::Table;
+use crate::catalog::{Index, IndexForm, Table};
 use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan, Slot};
 
 /// The most probes that multiplying out `(a OR b) AND (c OR d)` may give. One long `OR` may give more.
@@ -45,19 +46,20 @@ pub struct Precision {
 
 /// The best that the primary key or any index can do with `terms`.
 pub fn precision(scan: &Scan, terms: Vec<&Expr>) -> Precision {
-    ways(scan).map(|way| way.precision(terms.clone())).max().unwrap_or_default()
+    ways(scan, &terms).map(|way| way.precision(terms.clone())).max().unwrap_or_default()
 }
 
 /// Whether any way to the rows reads fewer of an owner's with `terms` than with the `fewer`.
 pub fn is_narrowed(scan: &Scan, terms: Vec<&Expr>, fewer: Vec<&Expr>) -> bool {
     !precision(scan, fewer.clone()).unique
-        && ways(scan).any(|way| way.precision(terms.clone()).narrows(way.precision(fewer.clone())))
+        && ways(scan, &terms).any(|way| way.precision(terms.clone()).narrows(way.precision(fewer.clone())))
 }
 
 /// Narrows a scan by the way whose keys are best known, and has it decode only the key.
 pub fn plan_lookup(scan: &mut Scan, filter: &mut Option<Expr>) {
     let terms = filter.as_ref().map_or(vec![], terms_of);
-    scan.index = ways(scan).max_by_key(|way| way.precision(terms.clone())).and_then(|way| way.index);
+    let plain = ways(scan, &terms).filter(|way| !way.index().is_some_and(Index::has_texts));
+    scan.index = plain.max_by_key(|way| way.precision(terms.clone())).and_then(|way| way.index);
     plan_keys(scan, filter);
     let last = scan.table.stored.iter().rposition(|column| scan.key()[..scan.unique_width()].contains(column));
     scan.decodes.truncate(last.map_or(0, |last| last + 1));
@@ -131,8 +133,11 @@ impl Scan {
 
     /// Which key column `expr` is.
     pub fn key_position(&self, expr: &Expr) -> Option<usize> {
-        let slot = expr.as_slot()?;
-        self.key().iter().position(|column| self.row + column == slot)
+        let formulas = self.index().and_then(Index::formulas);
+        self.key().iter().position(|&column| match column.checked_sub(IndexForm::FIRST_EXPRESSION) {
+            None => expr.as_slot() == Some(self.row + column),
+            Some(at) => formulas.is_some_and(|it| it.is_same(&it.expressions[at], expr, self.row)),
+        })
     }
 
     fn constraint<'expr>(&self, term: &'expr Expr) -> Option<(usize, Constraint<'expr>)> {
@@ -140,19 +145,20 @@ impl Scan {
             self.key_position(column).filter(|_| value.is_steady(&|slot| self.holds(slot)))
         };
         let compared = |column: &Expr, comparison, value: &'expr Expr| match column {
-            Expr::Cast(cast, column)
-                if matches!(
-                    (cast.from, cast.to),
-                    (Type::Date, Type::Timestamp) | (Type::Date | Type::Timestamp, Type::Timestamptz)
-                ) =>
+            Expr::Cast(cast, operand)
+                if self.key_position(column).is_none()
+                    && matches!(
+                        (cast.from, cast.to),
+                        (Type::Date, Type::Timestamp) | (Type::Date | Type::Timestamp, Type::Timestamptz)
+                    ) =>
             {
-                Some((on(column, value).filter(|&position| position > 0)?, Constraint::Near(comparison, value)))
+                Some((on(operand, value).filter(|&position| position > 0)?, Constraint::Near(comparison, value)))
             }
             _ => Some((on(column, value)?, Constraint::Compare(comparison, value))),
         };
         // Only an index can have NULLs.
         let nullable = |column: &Expr, value: &Expr| {
-            let may_be_null = |&position: &usize| !self.table.columns[self.key()[position]].not_null;
+            let may_be_null = |&position: &usize| !self.is_never_null(position);
             on(column, value)
                 .filter(|position| self.index.is_some() && (1..u32::BITS as usize).contains(position))
                 .filter(may_be_null)
@@ -167,8 +173,7 @@ impl Scan {
                 let same =
                     nullable(column, value).filter(|_| is_null).map(|position| (position, Constraint::Same(value)));
                 // Otherwise one side is not NULL, and that is as good as an equality.
-                let is_equality =
-                    |&(position, _): &(usize, _)| !is_null || self.table.columns[self.key()[position]].not_null;
+                let is_equality = |&(position, _): &(usize, _)| !is_null || self.is_never_null(position);
                 same.or_else(|| {
                     Some((on(column, value)?, Constraint::Compare(Comparison::Equal, value))).filter(is_equality)
                 })
@@ -188,10 +193,13 @@ impl Scan {
     }
 }
 
-/// Whole scans of the same table: by each index, the newest first, and then by the primary key.
-pub fn ways(scan: &Scan) -> impl Iterator<Item = Scan> {
-    let is_usable = |&at: &usize| !scan.table.indexes[at].is_validating() && !scan.table.indexes[at].is_unbuilt;
-    let indexes = (0..scan.table.indexes.len()).rev().filter(is_usable).map(Some).chain([None]);
+/// Whole scans of the same table that have all the rows which pass `terms`: by each index, the newest first, and then by the primary key.
+pub fn ways(scan: &Scan, terms: &[&Expr]) -> impl Iterator<Item = Scan> {
+    let has_all =
+        move |index: &Index| !index.has_texts() || index.formulas().is_some_and(|it| implies(terms, it, scan.row));
+    let is_usable = move |index: &Index| index.is_in_force() && !index.is_unbuilt && has_all(index);
+    let usable = (0..scan.table.indexes.len()).rev().filter(move |&at| is_usable(&scan.table.indexes[at]));
+    let indexes = usable.map(Some).chain([None]);
     indexes.map(|index| Scan { index, admitted: scan.admitted, ..Scan::whole(scan.table.clone(), scan.row) })
 }
 

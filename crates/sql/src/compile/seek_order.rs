@@ -77,7 +77,7 @@ pub fn set_nulls_apart(scan: &mut Scan, freedom: &mut [Freedom], orders: &[Vec<O
     let (first, known) = (order[0], probe.columns.len());
     let is_next =
         scan.index.is_some() && scan.key_position(first.expr) == Some(known + 1) && known < u32::BITS as usize;
-    let has_nulls = || freedom[known + 1] == Freedom::Many && !scan.table.columns[scan.key()[known + 1]].not_null;
+    let has_nulls = || freedom[known + 1] == Freedom::Many && !scan.is_never_null(known + 1);
     if !is_next || first.nulls_first == first.descending || !probe.bounds.is_empty() || !has_nulls() {
         return false;
     }
@@ -121,9 +121,7 @@ fn direction_for(
         }
         // Keys put NULL last.
         let nulls_fit = |&position: &usize| {
-            nulls_first == descending
-                || freedom[position] == Freedom::ManyButNull
-                || scan.table.columns[scan.key()[position]].not_null
+            nulls_first == descending || freedom[position] == Freedom::ManyButNull || scan.is_never_null(position)
         };
         if position.filter(nulls_fit).is_none_or(|it| free.next() != Some(it))
             || *is_backward.get_or_insert(descending) != descending

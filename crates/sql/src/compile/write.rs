@@ -6,11 +6,10 @@ use std::sync::Arc;
 use tidemark_base::Access;
 use tidemark_value::{CastContext, Type};
 
-use super::arbiter::arbiters;
 use super::scope::{Relation, Scope};
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
+use crate::catalog::{Check, Identity, Index, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
 use crate::ddl::widens;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Assumptions, Change, Conflict, Expr, Insert, Slot, Unit, Write, WriteKind};
@@ -100,14 +99,7 @@ pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> R
 impl Compiler<'_> {
     /// For the row at this slot, or else at a new one, which it returns.
     fn rule(&mut self, table: &Table, rule: &RowRule, row: Option<usize>) -> Result<(Expr, usize)> {
-        let mut table = Table { name: rule.table_name.as_ref().unwrap_or(&table.name).clone(), ..table.clone() };
-        for (at, column) in table.columns.iter_mut().enumerate() {
-            column.name = rule.column_names.get(at).cloned().unwrap_or_default();
-            column.is_hidden = column.name.is_empty();
-            // Another transaction may have widened it further. The rule is then out of date, and its statement asks for a new one.
-            column.of = rule.column_types.get(at).copied().filter(|&of| widens(column.of, of)).unwrap_or(column.of);
-        }
-        let relation = self.table_relation(&Arc::new(table), None)?;
+        let relation = self.table_relation(&Arc::new(as_known_to(rule, table)), None)?;
         let relation = Relation { first: row.unwrap_or(relation.first), ..relation };
         Ok((
             self.check(&relation, &Check { name: String::new(), source: rule.predicate.clone(), is_not_valid: false })?,
@@ -164,7 +156,7 @@ impl Compiler<'_> {
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         let reads = self.uses.reads;
         if let Some(on_conflict) = &written.on_conflict {
-            insert.arbiters = arbiters(&table, on_conflict.arbiter.as_ref())?;
+            insert.arbiters = self.arbiters(&table, &relation, on_conflict.arbiter.as_ref())?;
             insert.conflict = self.conflict(&table, &relation, on_conflict)?;
         }
         // ON CONFLICT runs between the writes.
@@ -306,7 +298,8 @@ impl Compiler<'_> {
         let assigns = |key: &[usize]| assignments.iter().any(|(column, _)| key.contains(column));
         // Every entry ends in the row's id, which changes with its primary key.
         let changes_id = table.has_row_ids() && assigns(table.key_columns());
-        let indexes = (0..table.indexes.len()).filter(|&at| changes_id || assigns(&table.indexes[at].key)).collect();
+        let may_move = |index: &Index| changes_id || assigns(&index.key) || assigns(index.reads());
+        let indexes = (0..table.indexes.len()).filter(|&at| may_move(&table.indexes[at])).collect();
         Ok(Change { filter: None, moves: assigns(&table.key), indexes, assignments })
     }
 
@@ -325,6 +318,7 @@ impl Compiler<'_> {
             _ => Privilege::Update,
         };
         self.require(privilege, &table);
+        self.compile_indexes(&table)?;
         self.unit.tables.note_write(&table, &kind);
         if !target.returning.is_empty() {
             self.require(Privilege::Select, &table);
@@ -408,6 +402,18 @@ impl Compiler<'_> {
         })?;
         self.fit(expr, column.modifier, CastContext::Assignment)
     }
+}
+
+/// `table` with the names and types that `rule` goes by.
+pub fn as_known_to(rule: &RowRule, table: &Table) -> Table {
+    let mut table = Table { name: rule.table_name.as_ref().unwrap_or(&table.name).clone(), ..table.clone() };
+    for (at, column) in table.columns.iter_mut().enumerate() {
+        column.name = rule.column_names.get(at).cloned().unwrap_or_default();
+        column.is_hidden = column.name.is_empty();
+        // Another transaction may have widened it further. The rule is then out of date, and its statement asks for a new one.
+        column.of = rule.column_types.get(at).copied().filter(|&of| widens(column.of, of)).unwrap_or(column.of);
+    }
+    table
 }
 
 pub fn writable_column(table: &Table, name: &str) -> Checked<usize> {

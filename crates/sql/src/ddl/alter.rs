@@ -20,7 +20,7 @@ use crate::compile::{Binding, Setting, check_table, meaning};
 use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::{note_copied, note_retyped, require_no_deferred_checks};
 use crate::syntax::COLUMNS_MAX;
-use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDefinition, IndexKind, TableOptions};
+use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDefinition, TableOptions};
 
 pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
     require_no_deferred_checks(name, catalog.access)?;
@@ -281,8 +281,7 @@ fn add_primary_key(
         column::change(catalog.table_to_change(name)?, at, &ColumnChange::SetNotNull, statement, catalog)?;
     }
     let mut table = catalog.table_to_change(name)?;
-    let index =
-        IndexDefinition { name: Some(key_name.clone()), columns: written.1.clone(), kind: IndexKind::Constraint };
+    let index = IndexDefinition::constraint(Some(key_name.clone()), written.1.clone(), vec![]);
     let first_new = table.columns.len();
     unique::add(&mut table, &index, first_new, statement, catalog)?;
     catalog.end_feed_cursors(&mut table)?;
@@ -365,7 +364,7 @@ fn set_options(mut table: Table, options: &TableOptions, statement: &mut Stateme
         Some(Ownership::Home(site)) if table.home.as_ref() != Some(&site) => Ownership::Home(site),
         Some(Ownership::Column(owner)) if owner != table.key[0] => {
             for unique in table.indexes.iter().filter(|it| it.is_unique() && own_name(&it.name) != table.key_name) {
-                index::require_owner(&table, owner, &unique.columns)?;
+                index::require_owner(&table, owner, unique)?;
             }
             Ownership::Column(owner)
         }

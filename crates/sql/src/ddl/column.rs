@@ -12,7 +12,7 @@ use super::ownership::{Ownership, arrange_key, is_string, require_no_older_ids};
 use super::proof::{self, Rule};
 use super::table::{add_column, check_column_type, is_null};
 use super::texts::{self, Holder, Watch};
-use super::{Statement, alter, excuse, foreign_key, index, rewrite, sequence};
+use super::{Statement, alter, excuse, foreign_key, index, index_form, rewrite, sequence};
 use crate::catalog::{Catalog, Check, Table, TableColumn, quoted, resolve_type};
 use crate::compile::{
     Setting, check_table, compile_check_when_absent, compile_steady_default, identity_sequence, meaning,
@@ -93,7 +93,7 @@ pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statemen
     }
     let mut checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?.into_iter();
     table.checks.retain(|_| checked_columns.next().is_some_and(|columns| !columns.contains(&at)));
-    while let Some(index) = table.indexes.iter().position(|index| index.is_in_force() && index.columns.contains(&at)) {
+    while let Some(index) = table.indexes.iter().position(|index| index.is_in_force() && index.uses(at)) {
         index::remove(&mut table, index, catalog)?;
     }
     let (dropped, keys) = (&table.columns[at], table.foreign_keys.clone());
@@ -249,6 +249,7 @@ fn set_type(
             return Err(Holder::Check { table: old.name.clone(), name: check.name.clone() }.refusal("a change of type"));
         }
     }
+    index_form::follow_type(&old, &mut table, at, catalog)?;
     let views = Watch::of_views(&old.name, catalog)?;
     let is_plain = using.map_or(Ok(true), |using| is_plain_cast(using, &before.name, (of, modifier)))?;
     if !is_plain && old.has_owner_outside_key() && old.key_columns().contains(&at) {

@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use super::texts::{Holder, Watch};
-use super::{foreign_key, sequence};
+use super::{foreign_key, index, sequence};
 use crate::catalog::{Catalog, Sequence, Signature, Table, own_name};
 use crate::compile::{Binding, Meaning};
 use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
@@ -91,7 +91,9 @@ impl Removal {
             let (names, bindings): (Vec<_>, Vec<_>) = std::mem::take(&mut dropped).into_iter().unzip();
             for (holder, meaning) in Watch::of_names(&Vec::from_iter(names.iter().map(String::as_str)), catalog)?.0 {
                 let goes_anyway = match &holder {
-                    Holder::Default { table, .. } | Holder::Check { table, .. } => is_dropped(table),
+                    Holder::Default { table, .. } | Holder::Check { table, .. } | Holder::Index { table, .. } => {
+                        is_dropped(table)
+                    }
                     Holder::Argument(function, _) => self.functions.contains(function),
                     Holder::View(name) => self.views.contains(name),
                 };
@@ -101,7 +103,7 @@ impl Removal {
                 }
                 match &holder {
                     Holder::Default { table, at, .. } => require_dispensable(&*catalog.named_table(table)?, *at)?,
-                    Holder::Check { .. } => {}
+                    Holder::Check { .. } | Holder::Index { .. } => {}
                     Holder::Argument(function, _) => {
                         self.functions.push(function.clone());
                         dropped.push((function.name.clone(), Binding::Function(function.clone())));
@@ -205,6 +207,10 @@ impl Dependent {
             Self::Text(Holder::Check { table, name }) => {
                 catalog.change_table(table, |table| table.checks.retain(|check| check.name != *name))
             }
+            Self::Text(Holder::Index { table, name, .. }) => match catalog.indexed_table(name)? {
+                Some(_) => index::drop(catalog.table_to_change(table)?, name, catalog),
+                None => Ok(()),
+            },
             Self::Text(Holder::View(name)) => Ok(catalog.remove_view(name)?),
             Self::ForeignKey { table, name } => foreign_key::remove(table, name, catalog),
             Self::Function(_) | Self::Text(Holder::Argument(..)) => Ok(()),

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use tidemark_base::Format;
 use tidemark_value::{Type, is_aggregate, is_function};
 
 use super::texts::{self, Holder, Watch};
 use crate::catalog::{
     Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, resolve_type, search_path,
 };
-use crate::compile::{Setting, calls_in_argument_default, compile_function, literals_of_argument};
+use crate::compile::{Binding, Setting, calls_in_argument_default, compile_function, literals_of_argument};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
 use crate::syntax::tree::{Name, TypeName};
@@ -49,6 +50,7 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         search_path: written.search_path.clone(),
         grants: Grants::default(),
         is_revoked_from_public: false,
+        is_immutable: written.is_immutable && catalog.access.format() >= Format::TWELVE,
     };
 
     // Every stored text compiles, so none calls a name that is new. That spares a large schema most searches.
@@ -60,6 +62,9 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         None => functions.push(function.clone()),
         Some(old) if written.or_replace => {
             check_replacement(old, &function)?;
+            if old.behaviour() != function.behaviour() || old.search_path != function.search_path {
+                require_in_no_index(old, &callers)?;
+            }
             let Function { comment, grants, is_revoked_from_public, .. } = old.clone();
             has_grants = grants != Grants::default();
             *old = Function { comment, grants, is_revoked_from_public, ..function.clone() };
@@ -179,6 +184,14 @@ fn results(returns: Option<&TypeName>, arguments: &[Argument]) -> Result<Vec<(Op
         }
         (Some(written), []) => vec![(None, resolve_type(written)?.0)],
     })
+}
+
+/// The entries that it has given would no longer be found.
+fn require_in_no_index(function: &Function, callers: &Watch) -> Result {
+    let call = Binding::Function(function.signature());
+    let index =
+        callers.0.iter().find(|(it, meaning)| matches!(it, Holder::Index { .. }) && meaning.bindings.contains(&call));
+    index.map_or(Ok(()), |(holder, _)| Err(holder.refusal("a function")))
 }
 
 fn check_replacement(old: &Function, new: &Function) -> Checked<()> {

@@ -3,11 +3,12 @@
 use tidemark_base::{Access, Fragment, TableId};
 use tidemark_value::Value;
 
-use super::table::KEY_COLUMNS_MAX;
+use super::index_form::{self, Shape};
 use super::{Statement, already_exists, made_up_name, unique};
-use crate::catalog::{Catalog, ColumnStyle, Index, IndexEntry, Table, VERSION, name_beside, own_name};
+use crate::catalog::{Catalog, ColumnStyle, Index, IndexEntry, Table, name_beside, own_name};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
+use crate::run::{describe_entry, index_entry};
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
 use crate::validation::duplicated;
 
@@ -23,12 +24,17 @@ pub fn create(
 ) -> Result {
     statement.require_no_cursor(&table, "index", catalog)?;
     let name = name(&table, written, catalog)?;
-    if written.kind == IndexKind::Plain {
-        add_written(&mut table, written, catalog)?;
+    let (columns, form) = index_form::shape(&table, written, catalog)?;
+    let index = Index::new(name.clone(), table.id, written.kind, columns.clone(), form.clone(), &table);
+    if written.kind == IndexKind::Plain && !index_form::may_fail_on_older_rows(&table, &index, catalog.access)? {
+        add(&mut table, name.clone(), (columns, form), written.kind, catalog)?;
         if table.is_new() {
             index_own_writes(&mut table, catalog.access)?;
-        } else if !concurrently {
-            look_at_first_rows(&table, catalog.access)?;
+        } else {
+            try_own_writes(&table, catalog.access)?;
+            if !concurrently {
+                look_at_first_rows(&table, catalog.access)?;
+            }
         }
     } else {
         let first_new = table.columns.len();
@@ -47,12 +53,12 @@ pub fn index_own_writes(table: &mut Table, access: &mut dyn Access) -> Result {
             let Some(stored) = access.get(&key)? else { continue };
             access.spend(4 + row.len() as u32)?;
             table.decode(&key, &stored.value, access.placement(), &mut row)?;
-            let entry = index.entry(owner, &row);
+            let Some(entry) = index_entry(table, index, owner, &row, access)? else { continue };
             if !entry.fits() {
-                return Err(index.too_long().into());
+                return Err(index.refusal(&entry).into());
             }
             if indexing::rival(table, index, &entry, Some(&key), access)?.is_some() {
-                return Err(duplicated(&index.name, table, &table.describe_values(&index.columns, &row)).into());
+                return Err(duplicated(&index.name, table, &describe_entry(table, index, &row, access)?).into());
             }
             access.put(entry.key, IndexEntry::value(&key))?;
         }
@@ -60,6 +66,14 @@ pub fn index_own_writes(table: &mut Table, access: &mut dyn Access) -> Result {
     let is_new = table.is_new();
     table.indexes.last_mut().expect("it was just added").always_built = is_new;
     Ok(())
+}
+
+/// Fails if the texts of the last index of `table` fail on a row that this transaction has written.
+fn try_own_writes(table: &Table, access: &mut dyn Access) -> Result {
+    match table.indexes.last().is_some_and(Index::has_texts) {
+        true => index_own_writes(&mut table.clone(), access),
+        false => Ok(()),
+    }
 }
 
 /// Fails at once if one of this site's first rows is too long for the last index of `table`. Where nothing can run under the
@@ -72,32 +86,31 @@ fn look_at_first_rows(table: &Table, access: &mut dyn Access) -> Result {
     if access.is_schema_change_immediate() {
         let mut progress = Progress::default();
         indexing::build(table, index, owner, 1, &mut progress, access)?;
-        return if progress.stage == Stage::Failed { Err(index.too_long().into()) } else { Ok(()) };
+        return if progress.stage == Stage::Failed {
+            Err(progress.error.unwrap_or_else(|| index.too_long()).into())
+        } else {
+            Ok(())
+        };
     }
     let mut rows = 0;
     indexing::entries_by_scan(table, index, owner, access, |entry, _, _| {
         rows += 1;
-        if entry.fits() { Ok(rows < PAGE_ROWS) } else { Err(index.too_long().into()) }
+        entry.filter(|it| !it.fits()).map_or(Ok(rows < PAGE_ROWS), |it| Err(index.refusal(&it).into()))
     })
 }
 
 /// Adds an index with no entries to `table`, which the caller must then write.
-pub fn add(table: &mut Table, name: String, columns: Vec<usize>, kind: IndexKind, catalog: &mut Catalog) -> Result {
+pub fn add(table: &mut Table, name: String, (columns, form): Shape, kind: IndexKind, catalog: &mut Catalog) -> Result {
     if table.indexes.len() == INDEXES_MAX {
         let message = format!("a table may have at most {INDEXES_MAX} indexes");
         return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).into());
     }
     let id = catalog.new_table_id(&table.name)?;
-    let index = Index::new(name, TableId { serial: id.serial | TableId::INDEX, ..table.id }, kind, columns, table);
+    let index =
+        Index::new(name, TableId { serial: id.serial | TableId::INDEX, ..table.id }, kind, columns, form, table);
     catalog.put_index(&index, table)?;
     table.indexes.push(index);
     Ok(())
-}
-
-/// The same, from its definition.
-pub fn add_written(table: &mut Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result {
-    let (columns, name) = (columns(table, written)?, name(table, written, catalog)?);
-    add(table, name, columns, written.kind, catalog)
 }
 
 pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result {
@@ -123,46 +136,21 @@ pub fn remove(table: &mut Table, at: usize, catalog: &mut Catalog) -> Result {
     Ok(catalog.drop_index(table, at)?)
 }
 
-/// Refuses a unique index on `columns` unless they include the `owner`.
-pub fn require_owner(table: &Table, owner: usize, columns: &[usize]) -> Checked<()> {
-    if columns.contains(&owner) {
+/// Refuses a unique index unless the `owner` is among its columns.
+pub fn require_owner(table: &Table, owner: usize, index: &Index) -> Checked<()> {
+    if index.columns.contains(&owner) {
         return Ok(());
     }
-    let (owner, columns) = (&table.columns[owner].name, table.column_names(columns).join(", "));
-    let hint = format!("Values can be unique only within one owner's rows. Write UNIQUE ({owner}, {columns}).");
+    let (owner, columns) = (&table.columns[owner].name, index.names(&index.columns, table));
+    let advice = if index.has_texts() { "Index" } else { "Write UNIQUE" };
+    let hint = format!("Values can be unique only within one owner's rows. {advice} ({owner}, {columns}).");
     Err(unsupported("UNIQUE without the owner column", &hint))
-}
-
-pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> {
-    if written.columns.len() > KEY_COLUMNS_MAX {
-        let message = format!("cannot use more than {KEY_COLUMNS_MAX} columns in an index");
-        return Err(fail(sqlstate::TOO_MANY_COLUMNS, message));
-    }
-    let mut columns = Vec::new();
-    for name in &written.columns {
-        let column = table.visible_column(name).ok_or_else(|| match name.as_str() {
-            VERSION => unsupported(format!("an index on {VERSION}"), "Follow changes with tidemark.changes."),
-            _ => fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
-        })?;
-        if written.kind == IndexKind::Constraint && columns.contains(&column) {
-            let message = format!("column \"{name}\" appears twice in unique constraint");
-            return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
-        }
-        if !table.columns[column].of.is_indexable() {
-            return Err(unsupported(format!("an index on a column of type {}", table.columns[column].of), "Use text."));
-        }
-        columns.push(column);
-    }
-    if written.kind != IndexKind::Plain && table.home.is_none() {
-        require_owner(table, table.key[0], &columns)?;
-    }
-    Ok(columns)
 }
 
 /// The name that was given, or the one that PostgreSQL would choose.
 pub fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<String> {
     let label = if written.kind == IndexKind::Constraint { "key" } else { "idx" };
-    free_name(table, written.name.as_deref(), &written.columns.join("_"), label, catalog)
+    free_name(table, written.name.as_deref(), &index_form::column_names(written)?.join("_"), label, catalog)
 }
 
 /// The catalog's name for a new index or key of `table`: the `given` one, or else one that is made of `columns` and `label`.

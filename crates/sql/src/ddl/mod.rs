@@ -11,6 +11,7 @@ mod foreign_key;
 mod function;
 mod grant;
 mod index;
+mod index_form;
 mod namespace;
 mod owner;
 mod ownership;

@@ -120,7 +120,7 @@ fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) 
     new.history_start = catalog.history_start(new.id.serial)?;
     (new.older_columns, new.absent, new.retired_indexes, new.has_wide_rows) = (0, vec![], vec![], false);
     for kept in std::mem::take(&mut new.indexes).into_iter().filter(|index| index.is_in_force()) {
-        index::add(new, kept.name, kept.columns, kept.kind, catalog)?;
+        index::add(new, kept.name, (kept.columns, kept.form), kept.kind, catalog)?;
         new.indexes.last_mut().expect("it was just added").styles = kept.styles;
     }
     new.indexes.iter_mut().for_each(|index| index.always_built = true);

@@ -6,7 +6,7 @@ use tidemark_base::TableId;
 use tidemark_value::Type;
 
 use super::ownership::{Ownership, arrange_key};
-use super::{Statement, foreign_key, index, made_up_name, sequence, texts};
+use super::{Statement, foreign_key, index, index_form, made_up_name, sequence, texts};
 use crate::catalog::{Catalog, Check, SYSTEM_COLUMNS, Table, TableColumn, VERSION, own_name, resolve_type};
 use crate::compile::{Setting, check_table};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
@@ -53,10 +53,13 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
     name_checks(&mut table, &checked_columns, 0, catalog)?;
     for unique in &written.constraints.uniques {
-        let same = |columns: &[usize]| table.column_names(columns) == unique.columns;
+        let (columns, form) = index_form::shape(&table, unique, catalog)?;
+        let is_key = form.is_none() && table.key_columns() == columns;
         // As in PostgreSQL, saying the same thing twice makes one index.
-        if unique.name.is_some() || !same(table.key_columns()) && !table.indexes.iter().any(|it| same(&it.columns)) {
-            index::add_written(&mut table, unique, catalog)?;
+        if unique.name.is_some() || !is_key && !table.indexes.iter().any(|it| it.columns == columns && it.form == form)
+        {
+            let name = index::name(&table, unique, catalog)?;
+            index::add(&mut table, name, (columns, form), unique.kind, catalog)?;
         }
     }
     table.indexes.iter_mut().for_each(|index| index.always_built = true);

@@ -1,4 +1,4 @@
-//! Keeps the meaning of the texts in the catalog: views, defaults and checks.
+//! Keeps the meaning of the texts in the catalog: views, defaults, checks and indexes.
 //!
 //! PostgreSQL binds their names once. We compile them at each use, so two rules stand in for that:
 //!
@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
-use crate::catalog::{Catalog, PUBLIC, Signature, Table, full_name, literal, own_name, parse_name, quoted};
+use crate::catalog::{Catalog, IndexForm, PUBLIC, Signature, Table, full_name, literal, own_name, parse_name, quoted};
 use crate::compile::{Binding, Meaning, Setting, literals_of_table, meaning};
 use crate::error::{Result, sqlstate, unsupported};
 use crate::plan::Literals;
@@ -29,6 +29,12 @@ pub enum Holder {
     Check {
         table: String,
         name: String,
+    },
+    /// The one at this place among its [texts](IndexForm::texts).
+    Index {
+        table: String,
+        name: String,
+        at: usize,
     },
     /// The default of the argument at this place.
     Argument(Signature, usize),
@@ -164,6 +170,7 @@ impl Watch {
             }
             let checks = table.checks.iter().filter(|check| mentions.are_in(&check.source));
             holders.extend(checks.map(|check| Holder::Check { table: table.name.clone(), name: check.name.clone() }));
+            holders.extend(index_texts(&table, |source| mentions.are_in(source)));
         }
         for function in catalog.all_functions()? {
             for (at, argument) in function.arguments.iter().enumerate() {
@@ -185,7 +192,10 @@ impl Watch {
     pub fn of_columns(table: &Table, catalog: &mut Catalog) -> Result<Self> {
         let checks =
             table.checks.iter().map(|check| Holder::Check { table: table.name.clone(), name: check.name.clone() });
-        Self::of(checks.chain(views(&[&table.name], |_| false, catalog)?).collect(), catalog)
+        Self::of(
+            checks.chain(index_texts(table, |_| true)).chain(views(&[&table.name], |_| false, catalog)?).collect(),
+            catalog,
+        )
     }
 
     fn of(holders: Vec<Holder>, catalog: &mut Catalog) -> Result<Self> {
@@ -213,7 +223,10 @@ impl Watch {
     /// After a table or a view that may hold one has been renamed.
     pub fn rename(&mut self, old: &str, new: &str) {
         for (holder, _) in &mut self.0 {
-            if let Holder::Default { table: name, .. } | Holder::Check { table: name, .. } | Holder::View(name) = holder
+            if let Holder::Default { table: name, .. }
+            | Holder::Check { table: name, .. }
+            | Holder::Index { table: name, .. }
+            | Holder::View(name) = holder
                 && name == old
             {
                 new.clone_into(name);
@@ -293,6 +306,10 @@ impl Holder {
                 let check = table.checks.iter().find(|check| check.name == *name)?;
                 Some(text(&check.source, Setting::Row(table.clone()), &table.search_path))
             }),
+            Self::Index { table, name, at } => catalog.table(table)?.and_then(|table| {
+                let source = table.indexes.iter().find(|index| index.name == *name)?.texts().nth(*at)?;
+                Some(text(source, Setting::Row(table.clone()), &Some(IndexForm::SEARCH_PATH.to_owned())))
+            }),
             Self::Argument(signature, at) => {
                 let function = catalog.functions(&signature.name)?.into_iter().find(|it| it.signature() == *signature);
                 function.and_then(|it| Some(text(it.arguments.get(*at)?.default.as_ref()?, Setting::Value, &None)))
@@ -308,6 +325,10 @@ impl Holder {
             Self::Default { table, at, .. } => catalog.change_table(table, |it| it.columns[*at].default = Some(source)),
             Self::Check { table, name } => catalog.change_table(table, |table| {
                 table.checks.iter_mut().filter(|it| it.name == *name).for_each(|it| it.source.clone_from(&source));
+            }),
+            Self::Index { table, name, at } => catalog.change_table(table, |table| {
+                let form = table.indexes.iter_mut().filter(|it| it.name == *name).find_map(|it| it.form.as_mut());
+                form.and_then(|it| it.texts_mut().nth(*at)).expect("its text was just read").clone_from(&source);
             }),
             Self::Argument(signature, at) => {
                 catalog.change_function(signature, |it| it.arguments[*at].default = Some(source.clone()))
@@ -327,6 +348,7 @@ impl fmt::Display for Holder {
                 write!(formatter, "default value for column {column} of table {table}")
             }
             Self::Check { table, name } => write!(formatter, "constraint {name} on table {table}"),
+            Self::Index { name, .. } => write!(formatter, "index {name}"),
             Self::Argument(function, _) => write!(formatter, "function {function}"),
             Self::View(name) => write!(formatter, "view {name}"),
         }
@@ -355,6 +377,15 @@ pub fn keeps_conversions(before: &Meaning, after: &Meaning) -> bool {
     };
     let mut later = conversions(after).into_iter();
     calls(before) == calls(after) && conversions(before).into_iter().all(|earlier| later.any(|it| it == earlier))
+}
+
+fn index_texts(table: &Table, is_wanted: impl Fn(&str) -> bool) -> Vec<Holder> {
+    let mut holders = Vec::new();
+    for index in table.indexes.iter().filter(|index| index.is_in_force()) {
+        let wanted = index.texts().enumerate().filter(|(_, source)| is_wanted(source));
+        holders.extend(wanted.map(|(at, _)| Holder::Index { table: table.name.clone(), name: index.name.clone(), at }));
+    }
+    holders
 }
 
 /// Each after those that it reads.

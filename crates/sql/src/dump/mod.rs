@@ -367,14 +367,19 @@ fn add_foreign_key(table: &Table, key: &ForeignKey, catalog: &mut Catalog) -> Re
 
 fn create_index(table: &Table, index: &Index) -> String {
     let (name, on) = (quoted(own_name(&index.name)), shown_name(&table.name));
-    let columns = crate::catalog::ColumnStyle::list(table.column_names(&index.columns), &index.styles);
+    let element = |&at: &usize| {
+        index.expression(at).map_or_else(|| quoted(&table.columns[at].name), |it| format!("({})", it.source))
+    };
+    let clauses = crate::catalog::IndexForm::clauses(table.column_names(index.included()), index.predicate());
+    let columns = crate::catalog::ColumnStyle::list(index.columns.iter().map(element), &index.styles);
+    let columns = format!("({columns}){clauses}");
     match index.kind {
         _ if own_name(&index.name) == table.key_name => {
-            format!("ALTER TABLE {on} ADD CONSTRAINT {name} PRIMARY KEY ({columns})")
+            format!("ALTER TABLE {on} ADD CONSTRAINT {name} PRIMARY KEY {columns}")
         }
-        IndexKind::Plain => format!("CREATE INDEX {name} ON {on} ({columns})"),
-        IndexKind::Unique | IndexKind::Validating => format!("CREATE UNIQUE INDEX {name} ON {on} ({columns})"),
-        IndexKind::Constraint => format!("ALTER TABLE {on} ADD CONSTRAINT {name} UNIQUE ({columns})"),
+        IndexKind::Plain => format!("CREATE INDEX {name} ON {on} {columns}"),
+        IndexKind::Unique | IndexKind::Validating => format!("CREATE UNIQUE INDEX {name} ON {on} {columns}"),
+        IndexKind::Constraint => format!("ALTER TABLE {on} ADD CONSTRAINT {name} UNIQUE {columns}"),
     }
 }
 
@@ -387,7 +392,7 @@ fn function_head(function: &Function) -> String {
         (None, _) => "record".to_owned(),
     };
     let set_of = if function.returns_set { "SETOF " } else { "" };
-    let volatility = if function.volatile { "VOLATILE" } else { "STABLE" };
+    let volatility = function.volatility();
     let strict = if function.strict { " STRICT" } else { "" };
     let security = if function.is_definer { " SECURITY DEFINER" } else { "" };
     let path = |path: &String| format!(" SET search_path = {}", search_path_list(path));

@@ -8,7 +8,7 @@ use tidemark_base::{Detail, Summary};
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
 
 use super::{Select, Slot};
-use crate::catalog::Sequence;
+use crate::catalog::{Sequence, Signature};
 use crate::system::SystemFunction;
 
 #[derive(Clone)]
@@ -37,7 +37,9 @@ pub enum Expr {
     Builtin(Box<Builtin>),
     Intrinsic(Box<Intrinsic>),
     Call {
-        callee: usize,
+        callee: u32,
+        /// Tells it from other functions in any unit.
+        function: Arc<Signature>,
         volatile: bool,
         arguments: Vec<Expr>,
     },
@@ -384,6 +386,18 @@ impl Comparison {
             Self::Equal | Self::NotEqual => (value.saturating_sub(1), value.saturating_add(1)),
         };
         summary.keep(column, Detail::Clamped { low, high });
+    }
+
+    /// The one that is true where this is false.
+    pub fn negated(self) -> Self {
+        match self {
+            Self::Equal => Self::NotEqual,
+            Self::NotEqual => Self::Equal,
+            Self::Less => Self::GreaterOrEqual,
+            Self::LessOrEqual => Self::Greater,
+            Self::Greater => Self::LessOrEqual,
+            Self::GreaterOrEqual => Self::Less,
+        }
     }
 
     /// The comparison that means the same with its operands swapped.

@@ -5,6 +5,7 @@
 //! and running one allocates nothing for its inputs. A plan is immutable, and shared between threads.
 
 mod expr;
+mod formulas;
 mod query;
 mod reach;
 mod reference;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use tidemark_value::ChangedSettings;
 
 pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind, Use};
+pub use formulas::Formulas;
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input, Kept,
     LateOutputs, Locks, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_base::{Direction, Summary, TableId};
-use tidemark_value::{Aggregate, Cast, Function};
+use tidemark_value::{Aggregate, Cast, Function, Type};
 
 use super::{Comparison, Data, Expr, Reach, Slot, Sources, Windows};
 use crate::catalog::{Index, Sequence, Table};
@@ -351,6 +351,16 @@ impl Scan {
     #[inline]
     pub fn key(&self) -> &[usize] {
         self.index().map_or(&self.table.key, |index| &index.key)
+    }
+
+    /// The type of one of those.
+    pub fn key_type(&self, position: usize) -> Type {
+        let column = self.key()[position];
+        self.index().and_then(|it| it.expression(column)).map_or_else(|| self.table.columns[column].of, |it| it.of)
+    }
+
+    pub fn is_never_null(&self, position: usize) -> bool {
+        self.table.columns.get(self.key()[position]).is_some_and(|column| column.not_null)
     }
 
     /// How many of those leave at most one row, unless one is NULL.

@@ -87,7 +87,7 @@ impl<'plan> Agreement<'plan> {
             Expr::Builtin(builtin) => builtin.function.volatility != Volatility::Volatile,
             Expr::System(..) => self.subject == Subject::Rows,
             Expr::Intrinsic(intrinsic) => !intrinsic.operation.is_volatile(),
-            Expr::Call { callee, .. } => self.routine(*callee),
+            Expr::Call { callee, .. } => self.routine(*callee as usize),
             Expr::Subquery(it) => self.strictly(true, Subject::Values, |this| this.whole(&it.select)),
             _ => true,
         }

@@ -25,7 +25,8 @@ impl Machine<'_> {
             // An index entry that is too long is refused only after all of them have been made. A restore must be told
             // which index it is, so its entries are cut short instead.
             let indexed = table.indexes.iter().flat_map(|index| &index.key);
-            let entry_bytes = indexed.map(|&column| self.row(write)[column].footprint()).sum::<usize>();
+            let entry_bytes =
+                indexed.filter_map(|&column| self.row(write).get(column)).map(Value::footprint).sum::<usize>();
             if entry_bytes > LARGE_ENTRIES_BYTES && !self.is_restoring_rows() {
                 let mut held = Held::new(self.memory);
                 held.add(entry_bytes)?;
@@ -52,10 +53,15 @@ impl Machine<'_> {
 
     #[cold]
     pub fn duplicate(&self, write: &Write, constraint: &str, columns: &[usize]) -> Error {
+        self.duplicate_of(write, constraint, &write.table.describe_values(columns, self.row(write)))
+    }
+
+    #[cold]
+    pub fn duplicate_of(&self, write: &Write, constraint: &str, values: &str) -> Error {
         let constraint = crate::catalog::own_name(constraint);
         let message = format!("duplicate key value violates unique constraint \"{constraint}\"");
         let error = fail(sqlstate::UNIQUE_VIOLATION, message)
-            .with_detail(format!("Key {} already exists.", write.table.describe_values(columns, self.row(write))))
+            .with_detail(format!("Key {values} already exists."))
             .with_table(&write.table.name)
             .with_constraint(constraint);
         self.for_reader_of(&write.table, error)

@@ -104,7 +104,7 @@ impl Machine<'_> {
             | Expr::Quantified { .. } => self.truth(expr).map(Value::from),
             Expr::Builtin(builtin) => self.builtin(builtin),
             Expr::Intrinsic(intrinsic) => self.intrinsic(intrinsic),
-            Expr::Call { callee, arguments, .. } => self.call_for_value(*callee, arguments),
+            Expr::Call { callee, arguments, .. } => self.call_for_value(*callee as usize, arguments),
             Expr::System(function, arguments) => self.system_call(function, arguments),
             Expr::Cast(cast, operand) => {
                 let value = self.value(operand)?;

@@ -11,7 +11,7 @@ use super::generator::Offer;
 use super::scan::{Reading, VisitKey, refused};
 use super::seek::Piece;
 use super::{Held, Machine};
-use crate::catalog::{Catalog, Index};
+use crate::catalog::{Catalog, Index, IndexEntry};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, ALL_ROWS, Stage};
 use crate::{mending, validation};
@@ -155,7 +155,11 @@ impl<'run> Machine<'run> {
             for (key, stored) in page.rows {
                 self.spend(16 + 4 * row.len())?;
                 table.decode(&key, &stored.value, self.access.placement(), &mut row)?;
-                let entry = index.entry(owner, &row).key;
+                let entry = match super::index_entry(table, index, owner, &row, self.access)? {
+                    Some(IndexEntry { error: Some(error), .. }) => return Err((*error).into()),
+                    Some(entry) => entry.key,
+                    None => continue,
+                };
                 let at = spans.partition_point(|span| if backward { span.start > entry } else { span.end <= entry });
                 if spans.get(at).is_some_and(|span| span.contains(&entry)) {
                     held.add(2 * size_of::<Bytes>() + entry.len() + key.len())?;

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tidemark_base::Fragment;
 
-use super::Machine;
 use super::scan::refused;
+use super::{Machine, describe_entry, index_entry};
 use crate::catalog::IndexEntry;
 use crate::error::Result;
 use crate::plan::{Arbiters, Write};
@@ -16,16 +16,22 @@ pub type Entries = Vec<(usize, IndexEntry)>;
 impl Machine<'_> {
     /// The entries in `indexes` of the row in the slots, whose key is `key`.
     #[inline]
-    pub fn entries(&mut self, write: &Write, key: &[u8], indexes: impl ExactSizeIterator<Item = usize>) -> Entries {
-        if indexes.len() == 0 {
-            return Entries::new();
+    pub fn entries(
+        &mut self,
+        write: &Write,
+        key: &[u8],
+        indexes: impl ExactSizeIterator<Item = usize>,
+    ) -> Result<Entries> {
+        let mut entries = Entries::with_capacity(indexes.len());
+        for at in indexes {
+            self.owed += 16;
+            let (table, row) = (&*write.table, &self.slots[self.frame + write.row..]);
+            match index_entry(table, &table.indexes[at], Fragment::of(key).owner, row, self.access)? {
+                Some(entry) if !entry.fits() && self.is_restoring_rows() => entries.push((at, entry.cut_short())),
+                entry => entries.extend(entry.map(|entry| (at, entry))),
+            }
         }
-        self.owed += 16 * indexes.len();
-        let entry = |at: usize| match write.table.indexes[at].entry(Fragment::of(key).owner, self.row(write)) {
-            entry if !entry.fits() && self.is_restoring_rows() => entry.cut_short(),
-            entry => entry,
-        };
-        indexes.map(|at| (at, entry(at))).collect()
+        Ok(entries)
     }
 
     pub fn remove_entries(&mut self, write: &Write, entries: Entries) -> Result {
@@ -44,7 +50,7 @@ impl Machine<'_> {
             match &write.table.indexes[*at] {
                 _ if entry.fits() => self.put_entry(entry.key.clone(), IndexEntry::value(key))?,
                 index if index.is_retired => indexing::give_up(index, Fragment::of(key).owner, self.access)?,
-                index => return Err(index.too_long().into()),
+                index => return Err(index.refusal(entry).into()),
             }
         }
         Ok(())
@@ -62,7 +68,8 @@ impl Machine<'_> {
                 if let Some(row) = self.access.get(key)? {
                     self.load(write, key, &row.value)?;
                 }
-                return Err(self.duplicate(write, &index.name, &index.columns));
+                let values = describe_entry(&write.table, index, &self.slots[self.frame + write.row..], self.access)?;
+                return Err(self.duplicate_of(write, &index.name, &values));
             }
         }
         Ok(())
@@ -71,6 +78,9 @@ impl Machine<'_> {
     /// The key of a row that conflicts with `entries` in one of the arbiters. The entries that pass need no more checks.
     pub fn arbitrate(&mut self, write: &Write, arbiters: &Arbiters, entries: &mut Entries) -> Result<Option<Bytes>> {
         for (at, entry) in entries.iter_mut().filter(|(at, _)| arbiters.indexes.contains(at)) {
+            if let Some(error) = entry.error.take() {
+                return Err((*error).into());
+            }
             let rival = indexing::rival(&write.table, &write.table.indexes[*at], entry, None, self.access);
             if let Some(rival) = rival.map_err(|error| refused(error, true))? {
                 return Ok(Some(rival));
@@ -83,8 +93,9 @@ impl Machine<'_> {
 
 /// Leaves out the entries that a change leaves where they are.
 #[inline]
-pub fn differing(old: Entries, new: Entries) -> (Entries, Entries) {
-    if old.is_empty() { (old, new) } else { old.into_iter().zip(new).filter(|(old, new)| old != new).unzip() }
+pub fn differing(mut old: Entries, mut new: Entries) -> (Entries, Entries) {
+    old.retain(|entry| new.iter().position(|other| other == entry).map(|at| new.remove(at)).is_none());
+    (old, new)
 }
 
 #[inline]

@@ -91,7 +91,7 @@ impl<'run> Machine<'run> {
         let (mut all, mut held) = (Vec::new(), Held::new(self.memory));
         for (key, row) in matches {
             self.recall(joined, row)?;
-            let entries = self.entries(write, key, 0..write.table.indexes.len());
+            let entries = self.entries(write, key, 0..write.table.indexes.len())?;
             held.add(footprint(&entries))?;
             all.push(entries);
             self.note_deleted(write, key)?;

@@ -25,6 +25,7 @@ mod expansion;
 mod explain;
 mod expr;
 mod feed;
+mod formulas;
 mod generator;
 mod group;
 mod hashed;
@@ -63,6 +64,7 @@ use tidemark_base::{Access, Scope, Stop};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 
 pub use expr::evaluate_constant;
+pub use formulas::{describe_entry, index_entry};
 pub use locked_rows::{note_all_rows_gone, take_changed_rows};
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 use references::KeyChanges;
@@ -290,7 +292,7 @@ pub fn evaluate(
     exprs.iter().map(|expr| machine.value(expr)).collect()
 }
 
-fn bare_plan(frame_slots: usize) -> Plan {
+pub fn bare_plan(frame_slots: usize) -> Plan {
     let (description, action) = (Arc::new(Description::default()), Action::Do(vec![]));
     Plan {
         description,

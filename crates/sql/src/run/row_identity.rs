@@ -20,7 +20,7 @@ impl Machine<'_> {
     #[inline]
     pub fn later_key_entry(&self, write: &Write, key: &[u8]) -> Option<IndexEntry> {
         let index = write.table.later_key(|| self.access.format())?;
-        Some(index.entry(Fragment::of(key).owner, self.row(write)))
+        Some(index.entry(Fragment::of(key).owner, self.row(write), &[]))
     }
 
     /// Gives the row in the slots the id that goes with its later key, and says whether it did. `old` is its entry before an update.
@@ -28,7 +28,7 @@ impl Machine<'_> {
     pub fn follow_later_key(&mut self, write: &Write, key: &[u8], old: Option<&IndexEntry>) -> Result<bool> {
         let table = &write.table;
         let Some(index) = table.later_key(|| self.access.format()) else { return Ok(false) };
-        let entry = index.entry(Fragment::of(key).owner, self.row(write));
+        let entry = index.entry(Fragment::of(key).owner, self.row(write), &[]);
         let Some(length) = entry.unique_bytes.filter(|_| entry.fits() && Some(&entry) != old) else {
             return Ok(false);
         };

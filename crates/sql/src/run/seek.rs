@@ -162,7 +162,7 @@ impl Machine<'_> {
                     *comparison
                 }
                 Bound::Near(comparison, _) => {
-                    let of = scan.table.columns[scan.key()[probe.columns.len() + 1]].of;
+                    let of = scan.key_type(probe.columns.len() + 1);
                     let Some(floor) = floor_of(&value, of) else { continue };
                     key::encode(&floor, &mut self.scratch);
                     match comparison {

@@ -136,7 +136,7 @@ impl<'run> Machine<'run> {
         let Some(change) = change else {
             self.require_unwritten(key, "deleted")?;
             self.note_deleted(write, key)?;
-            let entries = self.entries(write, key, 0..write.table.indexes.len());
+            let entries = self.entries(write, key, 0..write.table.indexes.len())?;
             self.delete_row(&write.table, Bytes::copy_from_slice(key))?;
             self.remove_entries(write, entries)?;
             return self.returning(write, sink);
@@ -245,7 +245,7 @@ impl<'run> Machine<'run> {
         if insert.draws_row_ids && self.follow_later_key(write, &key, None)? {
             key = self.encode_key(write)?;
         }
-        let mut entries = self.entries(write, &key, 0..write.table.indexes.len());
+        let mut entries = self.entries(write, &key, 0..write.table.indexes.len())?;
         let pending = match (self.conflict(write, insert, &key, &mut entries)?, &insert.conflict) {
             (None, _) => {
                 self.note_written(write, None, &key)?;
@@ -346,7 +346,7 @@ impl<'run> Machine<'run> {
         let (mut rows, mut held) = (SmallVec::<[(Bytes, Entries); 1]>::new(), Held::new(self.memory));
         let reading = Reading { scan, filter, direction: Direction::Forward, writing: true };
         self.scan(&reading, ALL, &mut |machine, key| {
-            let entries = machine.entries(write, key, 0..write.table.indexes.len());
+            let entries = machine.entries(write, key, 0..write.table.indexes.len())?;
             held.add(size_of::<(Bytes, Entries)>() + key.len() + footprint(&entries))?;
             rows.push((Bytes::copy_from_slice(key), entries));
             machine.note_deleted(write, key)?;
@@ -371,7 +371,7 @@ impl<'run> Machine<'run> {
         for (_, expr) in &change.assignments {
             values.push(self.value(expr)?);
         }
-        let old_entries = self.entries(write, old_key, change.indexes.iter().copied());
+        let old_entries = self.entries(write, old_key, change.indexes.iter().copied())?;
         let old_entry = self.later_key_entry(write, old_key);
         let needs_old_row = write.references.is_some() || !write.table.rules_on_trial.is_empty();
         let old_row = needs_old_row.then(|| self.row(write).to_vec());
@@ -387,7 +387,7 @@ impl<'run> Machine<'run> {
             self.note_written(write, Some((old_key, old_row)), &key)?;
         }
         let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
-        let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied()));
+        let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied())?);
         Ok(Pending { key, value: self.encode_value(write)?, moved_from, version: None, stale, entries })
     }
 

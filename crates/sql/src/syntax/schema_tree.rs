@@ -237,8 +237,24 @@ pub enum CommentSubject {
 #[derive(Clone, Debug, PartialEq)]
 pub struct IndexDefinition {
     pub name: Option<String>,
-    pub columns: Vec<String>,
+    pub columns: Vec<IndexElement>,
+    pub included: Vec<String>,
+    pub predicate: Option<String>,
     pub kind: IndexKind,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum IndexElement {
+    Column(String),
+    /// In SQL.
+    Expression(String),
+}
+
+impl IndexDefinition {
+    pub fn constraint(name: Option<String>, columns: Vec<String>, included: Vec<String>) -> Self {
+        let columns = columns.into_iter().map(IndexElement::Column).collect();
+        Self { name, columns, included, predicate: None, kind: IndexKind::Constraint }
+    }
 }
 
 /// Part of the catalog's form on disk.
@@ -277,6 +293,7 @@ pub struct CreateFunction {
     pub language: String,
     pub strict: bool,
     pub volatile: bool,
+    pub is_immutable: bool,
     pub body: String,
     /// False after `SET check_function_bodies = off`: the body is then stored even if it does not compile.
     pub checks_body: bool,

@@ -200,7 +200,7 @@ pub struct OnConflict {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Arbiter {
-    Columns(Vec<String>),
+    Inferred { columns: Vec<String>, expressions: Vec<Expr>, predicate: Option<Expr> },
     Constraint(String),
 }
 

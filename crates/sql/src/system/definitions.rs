@@ -9,7 +9,9 @@ use tidemark_value::{Modifier, Type, Value, wire};
 
 use super::names::{full_name, relation_name, type_name};
 use super::objects::{Constraint, Index, Objects, Relation, Routine};
-use crate::catalog::{Argument, ColumnStyle, Function, Language, PUBLIC, identifiers, literal, parse_name, quoted};
+use crate::catalog::{
+    Argument, ColumnStyle, Function, IndexForm, Language, PUBLIC, identifiers, literal, parse_name, quoted,
+};
 use crate::syntax::scan::{self, Piece};
 
 const KEYWORDS: [&str; 7] =
@@ -85,11 +87,44 @@ pub fn mentions(source: &str, name: &str) -> bool {
 pub fn index(objects: &Objects, relation: &Relation, index: &Index, is_pretty: bool) -> Option<String> {
     let (table, unique) = (objects.relation(index.table)?, if index.is_unique { "UNIQUE " } else { "" });
     let on = if is_pretty { relation_name(objects, table) } else { full_name(objects, table.schema, &table.name) };
+    let keys = (0..index.key_count).filter_map(|at| index_column(relation, index, at, is_pretty));
+    let predicate = index.predicate.as_ref().map(|source| expression(source, is_pretty));
     Some(format!(
-        "CREATE {unique}INDEX {} ON {on} USING btree ({})",
+        "CREATE {unique}INDEX {} ON {on} USING btree ({}){}",
         quoted(&relation.name),
-        ColumnStyle::list(relation.columns.iter().map(|column| column.name.as_str()), &index.styles)
+        ColumnStyle::list(keys, &index.styles),
+        IndexForm::clauses(included(relation, index), predicate.as_deref())
     ))
+}
+
+/// The one at this place, as `CREATE INDEX` has it.
+pub fn index_column(relation: &Relation, index: &Index, at: usize, is_pretty: bool) -> Option<String> {
+    if *index.columns.get(at)? != 0 {
+        return Some(quoted(&relation.columns[at].name));
+    }
+    let source = &index.expressions[index.columns[..at].iter().filter(|&&number| number == 0).count()];
+    Some(if is_call(source) { source.clone() } else { format!("({})", expression(source, is_pretty)) })
+}
+
+/// What `pg_index.indexprs` has.
+pub fn index_expressions(index: &Index) -> Option<String> {
+    let shown = |source: &String| if is_call(source) { source.clone() } else { expression(source, false) };
+    (!index.expressions.is_empty()).then(|| Vec::from_iter(index.expressions.iter().map(shown)).join(", "))
+}
+
+fn included<'index>(relation: &'index Relation, index: &Index) -> impl Iterator<Item = &'index str> {
+    relation.columns[index.key_count..].iter().map(|column| column.name.as_str())
+}
+
+/// Whether it is only a name and its arguments, which needs no parentheses in an index.
+fn is_call(source: &str) -> bool {
+    source.split_once('(').is_some_and(|(name, _)| {
+        let arguments = &source[name.len()..];
+        name.starts_with(|first: char| first.is_ascii_alphabetic())
+            && name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_')
+            && !name.eq_ignore_ascii_case("not")
+            && expression(arguments, false) == arguments
+    })
 }
 
 pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -> Option<String> {
@@ -103,7 +138,11 @@ pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -
             let clauses = foreign.rules.clauses(set.map(|(columns, child)| list(child, columns)));
             format!("FOREIGN KEY ({columns}) REFERENCES {target}{clauses}")
         }
-        _ => format!("{} ({columns})", constraint_kind(constraint)),
+        _ => {
+            let index = objects.relation(constraint.index).and_then(|it| Some(included(it, it.index.as_ref()?)));
+            let include = IndexForm::clauses(index.into_iter().flatten(), None);
+            format!("{} ({columns}){include}", constraint_kind(constraint))
+        }
     };
     Some(text + if constraint.is_not_valid { " NOT VALID" } else { "" })
 }
@@ -140,8 +179,11 @@ pub fn view(relation: &Relation) -> Option<String> {
 
 pub fn function(objects: &Objects, routine: &Routine) -> String {
     let Routine { function, .. } = routine;
-    let traits =
-        [(!function.volatile, " STABLE"), (function.strict, " STRICT"), (function.is_definer, " SECURITY DEFINER")];
+    let traits = [
+        (!function.volatile, if function.is_immutable { " IMMUTABLE" } else { " STABLE" }),
+        (function.strict, " STRICT"),
+        (function.is_definer, " SECURITY DEFINER"),
+    ];
     let traits: String = traits.into_iter().filter_map(|(has, word)| has.then_some(word)).collect();
     let setting = function.search_path.as_ref().map(|path| {
         let schemas = Vec::from_iter(identifiers(path, ',').unwrap_or_default().iter().map(|schema| literal(schema)));

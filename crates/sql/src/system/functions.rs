@@ -219,7 +219,10 @@ impl Functions {
             };
             Ok(match a.get(1).map_or(0, oid).cast_signed() {
                 0 => definitions::index(objects, relation, index, is_true(a.get(2))).into(),
-                number => relation.column(number).map_or(String::new(), |column| quoted(&column.name)).into(),
+                number => {
+                    let at = usize::try_from(number).map_or(usize::MAX, |number| number - 1);
+                    definitions::index_column(relation, index, at, is_true(a.get(2))).unwrap_or_default().into()
+                }
             })
         });
         self.of_schema("pg_get_constraintdef", &[&[Oid], &[Oid, Bool]], Text, |objects, a| {

@@ -15,8 +15,8 @@ use super::objects::{
 use super::tables::{self, types::RECORD};
 use super::{Caller, ROW_NANOSECONDS, qualified};
 use crate::catalog::{
-    self, Catalog, Check, ColumnStyle, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table,
-    View, literal, own_name, parse_name, split_name,
+    self, Catalog, Check, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table, View, literal,
+    own_name, parse_name, split_name,
 };
 use crate::compile::{Binding, Setting, is_of_identity, meaning};
 use crate::ddl::is_builtin;
@@ -206,13 +206,17 @@ impl<'tables> Loader<'tables> {
 
     fn add_index(&mut self, table: &Table, indexed: &Relation, index: TableIndex) {
         let TableIndex { oid, name, constraint, is_unique, .. } = index;
-        let columns = numbers(table, index.columns);
         if let Some(kind) = constraint {
-            let (name, columns) = (name.into(), columns.clone());
+            let (name, columns) = (name.into(), numbers(table, index.columns));
             self.add_constraint(table, Constraint { name, kind, columns, index: oid, ..Constraint::default() });
         }
-        let copy =
-            |(column, number): (&Attribute, i32)| Attribute::new(&column.name, number, column.of, column.modifier);
+        let form = index.stored.and_then(|it| it.form.as_deref()).cloned().unwrap_or_default();
+        let all = || index.columns.iter().chain(&form.included).copied();
+        let expression = |at: usize| index.stored?.expression(at);
+        let attribute = |(at, number): (usize, i32)| match expression(at) {
+            Some(it) => Attribute::new(&it.name, number, it.of, tidemark_value::Modifier::None),
+            None => Attribute::new(&table.columns[at].name, number, table.columns[at].of, table.columns[at].modifier),
+        };
         self.add_comment(class::RELATION, oid, comment(table, &Commented::Index(name.to_owned())));
         self.add_relation(Relation {
             oid,
@@ -220,11 +224,15 @@ impl<'tables> Loader<'tables> {
             schema: indexed.schema,
             kind: 'i',
             stored: table.indexes.iter().find(|it| own_name(&it.name) == name).map(|it| it.id),
-            columns: columns.iter().filter_map(|&number| indexed.column(number)).zip(1..).map(copy).collect(),
+            columns: all().zip(1..).map(attribute).collect(),
             index: Some(Index {
                 table: indexed.oid,
-                columns,
-                styles: index.styles.to_vec(),
+                columns: all().map(|at| if expression(at).is_some() { 0 } else { number(table, at) }).collect(),
+                key_count: index.columns.len(),
+                expressions: form.expressions.iter().map(|it| it.source.clone()).collect(),
+                predicate: form.predicate.clone(),
+                reads: numbers(table, &form.reads),
+                styles: index.stored.map_or(vec![], |it| it.styles.clone()),
                 is_unique,
                 is_primary: constraint == Some('p'),
             }),
@@ -236,6 +244,7 @@ impl<'tables> Loader<'tables> {
         let Some(&parent) = self.tables.get(key.parent.as_str()) else { return };
         let is_referred_to = |index: &TableIndex| {
             index.is_unique
+                && !index.stored.is_some_and(catalog::Index::has_texts)
                 && index.columns.len() == key.parent_columns.len()
                 && index.columns.iter().all(|column| key.parent_columns.contains(column))
         };
@@ -356,7 +365,8 @@ struct TableIndex<'table> {
     oid: u32,
     name: &'table str,
     columns: &'table [usize],
-    styles: &'table [ColumnStyle],
+    /// None for a primary key.
+    stored: Option<&'table catalog::Index>,
     /// The kind of the constraint that it stands behind.
     constraint: Option<char>,
     is_unique: bool,
@@ -371,7 +381,7 @@ fn indexes_of(table: &Table) -> Vec<TableIndex<'_>> {
         oid: serial_oid(index.id.serial),
         name: own_name(&index.name),
         columns: &index.columns,
-        styles: &index.styles,
+        stored: Some(index),
         constraint: index.is_constraint().then_some('u'),
         is_unique: index.is_unique(),
     });
@@ -379,7 +389,7 @@ fn indexes_of(table: &Table) -> Vec<TableIndex<'_>> {
         oid: table_oid(table) + 1,
         name,
         columns,
-        styles: &[],
+        stored: None,
         constraint: Some('p'),
         is_unique: true,
     });

@@ -99,8 +99,14 @@ pub struct Attribute {
 #[derive(Clone)]
 pub struct Index {
     pub table: u32,
-    /// Their numbers in the table.
+    /// Their numbers in the table, with zero for an expression. The included ones come last.
     pub columns: Vec<i32>,
+    /// How many of those are not just included.
+    pub key_count: usize,
+    pub expressions: Vec<String>,
+    pub predicate: Option<String>,
+    /// The columns that its texts read.
+    pub reads: Vec<i32>,
     pub styles: Vec<ColumnStyle>,
     pub is_unique: bool,
     pub is_primary: bool,

@@ -11,6 +11,7 @@ mod ownership;
 mod planner;
 mod plans;
 mod random;
+mod random_indexes;
 mod random_plans;
 mod random_schemas;
 mod random_scope;

@@ -184,3 +184,23 @@ fn term(random: &mut Queries, from: &str, name: &str, depth: usize) -> String {
         }
     }
 }
+
+/// Whole numbers and short fractions are where a tie or a halfway point has few digits.
+#[test]
+fn floats_print_as_in_postgres() {
+    let server = Server::start();
+    let (mut postgres, mut random) = (server.connect().0, crate::random_plans::Queries::new());
+    let mut bits = || (0..4).fold(0u64, |bits, _| bits << 16 | random.below(1 << 16) as u64);
+    let mut doubles = Vec::from_iter((0..2047).map(|power| f64::from_bits(power << 52)));
+    for _ in 0..crate::random_plans::setting("FLOATS", 30_000) {
+        let (scale, decimal) = (2f64.powi((bits() % 60) as i32 - 20), format!("{}e{}", bits() % 10_000, bits() % 30));
+        doubles.extend([f64::from_bits(bits()), (bits() >> (bits() % 48)) as f64 * scale, decimal.parse().unwrap()]);
+    }
+    let reals = Vec::from_iter(doubles.iter().map(|&it| it as f32));
+    let query = "SELECT d::text, r::text FROM unnest($1::float8[], $2::real[]) u (d, r)";
+    for ((row, &double), &real) in postgres.query(query, &[&doubles, &reals]).unwrap().iter().zip(&doubles).zip(&reals)
+    {
+        let ours = [tidemark_value::Value::Float(double), tidemark_value::Value::Real(real)].map(|it| it.to_string());
+        assert_eq!(ours, [0, 1].map(|at| row.get::<_, String>(at)));
+    }
+}

@@ -147,7 +147,7 @@ pub fn only_compares(expr: &Expr, row: &Range<Slot>) -> bool {
 }
 
 /// Whether it has a result for any operands, and the same for equal ones.
-fn is_total(expr: &Expr) -> bool {
+pub fn is_total(expr: &Expr) -> bool {
     match expr {
         Expr::Slot(_) | Expr::Constant(_) => true,
         Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::RowMember(_) => true,

@@ -151,7 +151,8 @@ impl Compiler<'_> {
                         .iter()
                         .take(keys.len() - probe.bounds.iter().filter(|it| !matches!(it, Bound::Compare(..))).count());
                     let all = Vec::from_iter(exact.filter(|_| probes.len() == 1).chain(terms.iter().copied()));
-                    let read = rows * self.selectivity(&Vec::from_iter(&keys), true)?;
+                    let predicate = way.index().and_then(|index| index.formulas()?.predicate_at(way.row));
+                    let read = rows * self.selectivity(&Vec::from_iter(keys.iter().chain(&predicate)), true)?;
                     (read, rows * self.selectivity(&all, false)? / probes.len() as f64)
                 }
             };

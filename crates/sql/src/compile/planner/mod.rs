@@ -28,7 +28,7 @@ mod ways;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use barrier::{hides_rows, may_call_again, may_hide_by_other_rows, never_fails};
+pub use barrier::{hides_rows, is_total, may_call_again, may_hide_by_other_rows, never_fails};
 pub use push::move_having;
 use ways::Goal;
 

@@ -51,7 +51,10 @@ impl Compiler<'_> {
         let Some((table, column)) = column.as_slot().and_then(|slot| self.column_at(slot)) else { return Ok(None) };
         let is_key = |key: &[usize]| key == [column] || table.home.is_some() && key[1..] == [column];
         if is_key(&table.key)
-            || table.indexes.iter().any(|it| it.is_unique() && it.is_in_force() && it.columns == [column])
+            || table
+                .indexes
+                .iter()
+                .any(|it| it.is_unique() && it.is_in_force() && !it.has_texts() && it.columns == [column])
         {
             return Ok(Some(1.0 / self.rows_in(&table)?));
         }

@@ -6,7 +6,7 @@ use tidemark_value::key::round_trips;
 
 use super::estimate::{SORTED_ROW, share_of};
 use crate::compile::Compiler;
-use crate::compile::seek::{Precision, plan_keys, ways};
+use crate::compile::seek::{Precision, plan_keys, precision, ways};
 use crate::compile::seek_order::{Following, Ordered, follow_all, set_nulls_apart};
 use crate::compile::terms::{conjunction, terms_of};
 use crate::error::Result;
@@ -65,7 +65,7 @@ impl Compiler<'_> {
         self.make_effort(nodes * (1 + scan.table.indexes.len()))?;
         let mut all: Vec<_> = match scan.table.indexes.is_empty() {
             true => vec![(Precision::default(), scan.clone())],
-            false => ways(scan).map(|way| (way.precision(terms.clone()), way)).collect(),
+            false => ways(scan, &terms).map(|way| (way.precision(terms.clone()), way)).collect(),
         };
         let best = all.iter().map(|(precision, _)| *precision).max().unwrap_or_default();
         if best.is_unique() && (!goal.must_follow || goal.orders.is_empty()) {
@@ -75,7 +75,7 @@ impl Compiler<'_> {
         }
         let mut candidates = Vec::new();
         for (precision, mut scan) in all {
-            let is_of_use = scan.index.is_none() || precision.seeks();
+            let is_of_use = scan.index().is_none_or(|index| index.predicate().is_some()) || precision.seeks();
             if is_of_use || goal.wanted.is_finite() && goal.orders.iter().any(|order| Ordered::may_follow(order, &scan))
             {
                 let mut filter = filter.clone();
@@ -136,7 +136,7 @@ impl Compiler<'_> {
     fn way_by_arms(&mut self, whole: &Scan, terms: &[&Expr], goal: Goal) -> Result<Option<Way>> {
         let is_simple = |term: &&Expr| term.reads_no_table() && !term.is_volatile();
         let shared = || terms.iter().copied().filter(is_simple).filter(|term| !matches!(term, Expr::Or(_)));
-        let best = |terms: Vec<&Expr>| ways(whole).map(|way| way.precision(terms.clone())).max().unwrap_or_default();
+        let best = |terms: Vec<&Expr>| precision(whole, terms);
         for term in terms.iter().copied().filter(|term| !term.is_volatile()) {
             let Expr::Or(arms) = term else { continue };
             if arms.len() > ARMS_MAX || !self.planning.may_try_more() {

@@ -175,7 +175,9 @@ impl Explainer<'_, '_, '_> {
 
     fn scan(&mut self, scan: &Scan, filter: Option<&Expr>) -> Result {
         if let Some(probe) = scan.probes.iter().min_by_key(|probe| reach(probe)).filter(|probe| reach(probe) > 0) {
-            let mut columns = scan.table.column_names(&scan.key()[1..=reach(probe)]).join(", ");
+            let key = &scan.key()[1..=reach(probe)];
+            let mut columns =
+                scan.index().map_or_else(|| scan.table.column_names(key).join(", "), |it| it.names(key, &scan.table));
             columns.push_str(if probe.bounds.is_empty() { "" } else { " (range)" });
             self.detail(format!("By: {columns}"))?;
         }
@@ -249,7 +251,7 @@ impl Explainer<'_, '_, '_> {
                 self.node("Subquery, once", |this| this.select(&subquery.select))
             }
             Expr::Subquery(subquery) => self.node("Subquery, for each row", |this| this.select(&subquery.select)),
-            Expr::Call { callee, arguments, .. } => self.call(*callee, arguments),
+            Expr::Call { callee, arguments, .. } => self.call(*callee as usize, arguments),
             _ => self.exprs(expr.children()),
         }
     }

@@ -29,6 +29,7 @@ impl Lowering<'_> {
             language: String::new(),
             strict: false,
             volatile: true,
+            is_immutable: false,
             body: String::new(),
             checks_body: true,
             is_definer: false,
@@ -100,7 +101,9 @@ impl Lowering<'_> {
                 _ => return Err(unsupported("a function in a shared library", "Use sql or plpgsql.")),
             },
             "language" => function.language = value()?,
-            "volatility" => function.volatile = value()? == "volatile",
+            "volatility" => {
+                (function.volatile, function.is_immutable) = value().map(|it| (it == "volatile", it == "immutable"))?
+            }
             "strict" => function.strict = value()? == "true",
             "security" => function.is_definer = value()? == "true",
             // Advice to a planner, with no bearing on any answer.

@@ -8,8 +8,7 @@ use super::{Lowering, each, inner, refuse, required};
 use crate::catalog::{Check, Deferral, ReferenceRules, ReferentialAction};
 use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, unsupported};
 use crate::syntax::schema_tree::{
-    ColumnDefinition, Constraints, CreateTable, ForeignKeyDefinition, Generator, IndexDefinition, IndexKind,
-    TableOptions,
+    ColumnDefinition, Constraints, CreateTable, ForeignKeyDefinition, Generator, IndexDefinition, TableOptions,
 };
 
 pub const COLUMNS_MAX: usize = 1600;
@@ -157,15 +156,14 @@ impl Lowering<'_> {
             (*is_no_inherit, "NO INHERIT"),
             (*nulls_not_distinct, "NULLS NOT DISTINCT"),
             (*without_overlaps, "WITHOUT OVERLAPS"),
-            (!including.is_empty(), "INCLUDE"),
+            (!including.is_empty() && written.contype() != ConstrType::ConstrUnique, "INCLUDE in a primary key"),
             (!indexname.is_empty() || !indexspace.is_empty(), "USING INDEX"),
         ];
         let columns = || column.map_or_else(|| identifiers(keys), |column| Ok(vec![column.to_owned()]));
         match written.contype() {
             ConstrType::ConstrPrimary => table.primary_keys.push((given(conname), columns()?)),
             ConstrType::ConstrUnique => {
-                let (name, columns) = (given(conname), columns()?);
-                table.uniques.push(IndexDefinition { name, columns, kind: IndexKind::Constraint });
+                table.uniques.push(IndexDefinition::constraint(given(conname), columns()?, identifiers(including)?));
             }
             ConstrType::ConstrCheck if *is_enforced => {
                 let source = self.source_after(required(raw_expr)?, self.rest_from(*location), &["("])?;

@@ -3,11 +3,10 @@
 use pg_query::protobuf::{self as pg, OnConflictAction, OverridingKind};
 use pg_query::{Node, NodeEnum};
 
-use super::index::indexed_column;
 use super::names::table_name;
 use super::{Lowering, each, inner, refuse, required};
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
-use crate::syntax::tree::{Arbiter, Change, Data, Delete, Expr, From, Insert, InsertRows, OnConflict};
+use crate::syntax::tree::{Change, Data, Delete, Expr, From, Insert, InsertRows, OnConflict};
 use crate::syntax::tree::{Source, Target, Update};
 
 impl Lowering<'_> {
@@ -74,7 +73,7 @@ impl Lowering<'_> {
 
     fn on_conflict(self, written: &pg::OnConflictClause) -> Checked<OnConflict> {
         let pg::OnConflictClause { infer, target_list, where_clause, action: _, location: _ } = written;
-        let arbiter = infer.as_deref().map(arbiter).transpose()?;
+        let arbiter = infer.as_deref().map(|infer| self.arbiter(infer)).transpose()?;
         let update = match written.action() {
             OnConflictAction::OnconflictUpdate if arbiter.is_none() => {
                 return Err(syntax_error("ON CONFLICT DO UPDATE requires inference specification or constraint name"));
@@ -112,14 +111,6 @@ impl Lowering<'_> {
             },
         }
     }
-}
-
-fn arbiter(pg::InferClause { index_elems, where_clause, conname, location: _ }: &pg::InferClause) -> Checked<Arbiter> {
-    refuse(&[(where_clause.is_some(), "ON CONFLICT with a predicate")], "Name only the columns.")?;
-    if !conname.is_empty() {
-        return Ok(Arbiter::Constraint(conname.clone()));
-    }
-    each!(index_elems, IndexElem).map(|column| indexed_column(column?)).collect::<Checked<_>>().map(Arbiter::Columns)
 }
 
 fn column_name(written: &pg::ResTarget) -> Checked<String> {

@@ -1,5 +1,7 @@
 //! The tables of `pg_catalog` that describe tables, columns, indexes, constraints, sequences and views.
 
+use std::collections::BTreeSet;
+
 use tidemark_value::{Modifier, Type, Value};
 
 use super::types::{Storage, collation, operator_class};
@@ -202,17 +204,19 @@ fn defaults(objects: &Objects, rows: &mut Rows) {
 
 fn indexes(objects: &Objects, rows: &mut Rows) {
     for (relation, index) in objects.indexes() {
-        let each = |oid: fn(Type) -> u32| Value::vector(relation.columns.iter().map(|column| oid(column.of).into()));
+        let keys = &relation.columns[..index.key_count];
+        let each = |oid: fn(Type) -> u32| Value::vector(keys.iter().map(|column| oid(column.of).into()));
         let (count, style) =
             (index.columns.len() as i64, |at: usize| index.styles.get(at).cloned().unwrap_or_default());
         let class =
             |(at, column): (usize, &Attribute)| style(at).class.map_or(operator_class(column.of), |it| hashed_oid(&it));
         let option = |at| i64::from(style(at).is_descending) + 2 * i64::from(style(at).has_nulls_first);
-        row!(rows, indexrelid: relation.oid, indrelid: index.table, indnatts: count, indnkeyatts: count,
+        row!(rows, indexrelid: relation.oid, indrelid: index.table, indnatts: count, indnkeyatts: keys.len() as i64,
             indisunique: index.is_unique, indisprimary: index.is_primary,
             indkey: Value::vector(index.columns.iter().map(|&number| number.into())),
-            indcollation: each(collation), indclass: Value::vector(relation.columns.iter().enumerate().map(|it| class(it).into())),
-            indoption: Value::vector((0..index.columns.len()).map(option)));
+            indcollation: each(collation), indclass: Value::vector(keys.iter().enumerate().map(|it| class(it).into())),
+            indoption: Value::vector((0..keys.len()).map(option)), indexprs: definitions::index_expressions(index),
+            indpred: index.predicate.as_ref().map(|source| definitions::expression(source, false)));
     }
 }
 
@@ -289,7 +293,12 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
         }
     }
     for (relation, index) in objects.indexes().filter(|(relation, _)| !behind_constraints.contains(&relation.oid)) {
-        index.columns.iter().for_each(|&column| add(class::RELATION, relation.oid, index.table, column, 'a'));
+        // One with only expressions depends on the whole table too.
+        let has_column = index.columns.iter().any(|&column| column != 0);
+        let columns = index.columns.iter().chain(&index.reads).filter(|&&column| column != 0 || !has_column);
+        BTreeSet::from_iter(columns)
+            .into_iter()
+            .for_each(|&it| add(class::RELATION, relation.oid, index.table, it, 'a'));
     }
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
         let Some((oid, _)) = &column.default else { continue };
