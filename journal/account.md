@@ -218,7 +218,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | J58 | open | one_role_holds_memory_for_messages (10 MB is refused; 1 MB passes beside two hostile roles). Two roles with 12 long reads each: not reproduced, a third's took 0.4 s. Unfinished logins: not tried |
 | L40 | open | small_node_passes_its_budget: 337 MiB on a budget of 128 |
 | J48 | open | The floors are small_node_passes_its_budget. Binary COPY and parameters held twice: not tried |
-| L44 | no fix possible | fast_clock_moves_time_for_good is an expected failure: a site that is alone cannot tell a fast clock from downtime |
+| L44 | fixed | fast_clock_moves_time_for_good: DEFECT on 9dc97aed, OK with the fix |
 | L53 | open | The view is fixed: the_grantees_of_a_definer_function_follow_a_view_that_it_reads. The foreign key is open: new_copy_needs_validate_constraint |
 | L55 | no fix possible | A port that is cut off must go on serving reads, and no news of a revocation can reach it. By argument only |
 | each_limit_picks_other_rows_at_each_site, each_deletes_row_that_another_part_orphaned, each_picks_owner_by_clock_in_condition, each_computes_shared_random_value_at_each_site | fixed | their scripts |
@@ -387,7 +387,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | J30 | not reproduced | fixed earlier by receipts: repeat_at_heir_doubles_surviving_effect (no standby) says OK |
 | L26 (replaced rows) | fixed for lazy copies | a_holder_that_is_removed_while_it_runs_misses_no_answered_replan |
 | L26 (own rows, eager copies, logins) | no fix possible | a cut-off port must go on (P46); removed_holder_books_on_replaced_row.md |
-| L26 (advisory locks) | open | retired_port_keeps_advisory_lock, in open.txt; a lease would take locks away in an ordinary outage |
+| L26 (advisory locks) | open | Fixed for a port that restarts. retired_port_that_never_stopped_goes_on is in open.txt; a lease would take locks away in an ordinary outage |
 | J55 | open | rotation_keeps_change_from_site, in open.txt; designed, not built |
 | leads on placement | open | TRUNCATE at the heir of the only admin site works (by hand). The rest were not tried |
 | version_repeats_under_later_primary_key | fixed | its script, and later_key_differs_from_declared_key; from format 11 |
@@ -417,7 +417,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | exact_reader_misses_write_at_handover | fixed | its script |
 | exact_reader_misses_write_of_silent_writer | fixed, but for eager and carried copies | its script; `no_booking_misses_the_sell_out_of_a_silent_writer_whose_clock_is_ahead` |
 | slow_uplink_stops_plain_bookings | no fix possible | the argument in its journal entry |
-| fast_clock_moves_time_for_good | no fix possible | the argument in its journal entry |
+| fast_clock_moves_time_for_good | fixed | its script |
 | lock_holder_misses_earlier_holders_commit | fixed | its script |
 | locking_function_finds_nothing_on_old_view | fixed | its script |
 | set_constraints_fails_on_old_view | fixed | its script |
@@ -472,6 +472,6 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | block_without_turn_keeps_losing | open | narrowed for rows that are only read; DDL and blocks that outlast a turn are as before |
 | function_is_shown_value_that_view_masks | fixed | its script; the fix of view_only_role_is_refused_for_port that caused it is undone |
 | retire_turns_off_accepts_ids, fruitless_block_commits_under_used_id | fixed | their scripts |
-| retired_port_sells_after_rotation | open | its script; a fix is left to try |
+| retired_port_sells_after_rotation | fixed | its script |
 | rolled_back_holder_keeps_out_saved_writes, each_takes_owner_from_clock_in_from | fixed | their scripts |
 | each_refuses_price_as_of_now | open | its script; a regression |
