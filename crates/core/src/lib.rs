@@ -30,6 +30,8 @@ mod remains;
 mod replica;
 mod retention;
 mod rules;
+#[doc(hidden)]
+pub use rules::fresh::COMPARED;
 mod run;
 mod site;
 mod status;

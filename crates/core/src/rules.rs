@@ -53,6 +53,7 @@
 //!
 //! Any write that A lacks when it asks leaves the summary as it was, so A gets the answer that it would have got with it.
 
+pub(crate) mod fresh;
 pub(crate) mod witnessed;
 
 use std::sync::Arc;

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::contacts::watches::watched_after;
 use crate::rules::Read;
+use crate::rules::fresh::{COMPARED, Knowledge, fresh_rule};
 use crate::run::{Ran, is_deletions_key};
 use crate::site::{Frontier, SchemaState};
 
@@ -115,6 +116,17 @@ impl Currency {
                     is_away(context, env, writer, is_assured, began.moment)
                         && (goes_on_stale || outlasts(context, &env.pending.frontier, writer, fragment, summary))
                 };
+                let (ground, extracted) = fresh_rule(Knowledge {
+                    floor,
+                    began: past_answers(env.contacts, writer, None),
+                    last_said: leased_at.is_none().then(|| env.contacts.known_answered(writer, began.moment)),
+                    said: env
+                        .contacts
+                        .said(writer, began.moment)
+                        .map(|it| if mode == Mode::Report { it.any } else { it.for_writers }),
+                    is_in_sight: is_in_sight(),
+                    is_excused: is_excused() || trusts_wall_clocks(),
+                });
                 if floor.is_none() && !is_in_sight() && !is_excused() && !trusts_wall_clocks() {
                     let answered = env.contacts.answered_through(now, writer, began.moment);
                     let answered = answered.map(|it| if mode == Mode::Report { it.any } else { it.for_writers });
@@ -124,6 +136,8 @@ impl Currency {
                     let has_turns = is_assured && env.pending.frontier.has_late_lane() && needed > at.next();
                     unheard.extend((!is_known && !has_turns).then_some(writer));
                 }
+                assert_eq!(extracted, is_known.then_some(needed), "the pure function decides as this loop does");
+                COMPARED[ground as usize].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
                 // The clock trails the slowest copy, but a copy that is ahead of it shows whether there is anything to wait for.
                 if let Some(keys) = keys.filter(|_| is_known && needed > at && mark > at && may_look_ahead) {
                     if mark.next() < needed {

@@ -23,6 +23,12 @@ impl Contacts {
         first.or(answered.back()).map_or(Tick(0), |(_, it)| it.for_writers)
     }
 
+    /// How far `writer` had answered by `moment`, if it has said.
+    pub fn said(&self, writer: SiteId, moment: Moment) -> Option<Answered> {
+        let answered = &self.sites.get(&writer)?.questions.answered;
+        answered.get(answered.partition_point(|&(by, _)| by < moment)).map(|&(_, it)| it)
+    }
+
     /// How far `writer` had answered by `moment`. If it has yet to say, it is asked.
     pub fn answered_through(&mut self, now: Moment, writer: SiteId, moment: Moment) -> Option<Answered> {
         let Questions { answered, asked_at } = &self.watch(now, writer).questions;
