@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The lanes on a real cluster](lanes-measured.md)
 - [Bookings that use a replaced berth plan](stale-plans.md)
 - [Waiting for holders by default](waiting-for-holders.md)
+- [Freshness as a third rule](freshness-as-a-rule.md)
 - [Selling on while a port is lost](carrying.md)
 
 **A node**

@@ -16,5 +16,6 @@ By reading, an assurance that came after the transaction could also end its wait
 
 **Left.** The clocks still decide for the reads that are promised to go on beside a lost writer (`outlasts`): of eager copies, of rows that witnesses can carry, and under `leave_behind = false`.
 No fix is possible there. The writer cannot be asked, and a holder gets the same messages whether it is dead, or has answered a write at a tick that its fast clock put ahead. This has no script.
+That was wrong for the first two: [they were fixed later](../freshness-as-a-rule.md#what-replaced-the-clocks).
 
 **Test.** The script of this name, and `no_booking_misses_the_sell_out_of_a_silent_writer_whose_clock_is_ahead`, which misses it under the planted `TrustWallClocks`.

@@ -4,10 +4,14 @@
 
 **How it shows.** As there, if the block's first query reads none of that port's rows.
 
-**Cause.** Writers are asked only before the first answer.
+**Cause.** Writers were asked only before the first answer.
 
-**Open.** Two fixes were given up on paper.
-- Ask at the later query. The answer also covers writes from after the block began, so with right clocks the snapshot would move, and `pg_dump` would get `40001` beside any writer.
-- Ask every writer at the first query. The block would then wait for ports whose rows it never reads, and be refused beside a lost one.
+**Fix.** Before its first answer, such a block has every writer asked. It waits for none that is silent, and for a second at most. The leader names the copies
+whose writers did not answer, and a later read of those gets `55T02`. A limit that is set inside a block asks in the same way, since it moves the snapshot anyway.
 
-**Test.** The script of this name, which is expected to fail.
+Asking at the later query was given up on paper. The answer also covers writes from after the block began, so `pg_dump` would get `40001` beside any writer.
+
+**Cost.** The first query of each such block takes a trip to its leader, a round trip to the farthest writer and that writer's lag, even if it reads no copy.
+Beside a lost port, a later query of its eager copies is now refused. It needs format 12.
+
+**Test.** The script of this name.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{LayoutId, NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
+use crate::{Format, LayoutId, NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
 
 /// Only the placement bears on safety. The rest is about speed.
 #[derive(Clone, Debug)]
@@ -65,6 +65,20 @@ impl Plan {
     pub fn declares_late(&self, table: LayoutId) -> bool {
         let declared = &self.settings.late_tables;
         !declared.is_empty() && self.placement.layout_name(table).is_some_and(|name| declared.contains(name))
+    }
+
+    /// Whether nobody waits for the table's freshness. In format 11, `late_tables` waives that too.
+    pub fn waives(&self, table: LayoutId, format: Format) -> bool {
+        self.waived_names(format).any(|name| self.placement.layout_name(table) == Some(name))
+    }
+
+    pub fn waived_tables(&self, format: Format) -> BTreeSet<LayoutId> {
+        self.waived_names(format).map(|name| self.placement.layout(name)).collect()
+    }
+
+    fn waived_names(&self, format: Format) -> impl Iterator<Item = &str> {
+        let hinted = self.settings.late_tables.iter().filter(move |_| format < Format::TWELVE);
+        self.settings.allow_stale.iter().flatten().chain(hinted).map(String::as_str)
     }
 
     pub fn round_trip(&self, from: SiteId, to: SiteId) -> Duration {
@@ -149,7 +163,7 @@ pub struct Settings {
     pub fences: FencePolicy,
     #[n(2)]
     pub lanes: LanePolicy,
-    /// The tables that are never late. Their writes wait for report copies too, and warn of any holder that they gave up on.
+    /// The tables that are always awaited. Their writes wait for report copies too, and warn of any holder that they gave up on.
     #[n(3)]
     pub await_holders: BTreeSet<String>,
     /// The sites from which schema, roles and placement may be changed. None means all.
@@ -159,10 +173,15 @@ pub struct Settings {
     #[cbor(n(5), default)]
     #[serde(default)]
     pub scope: Scope,
-    /// The tables for whose freshness nobody waits, whatever the catalog and the traffic show.
+    /// The tables that bookings write. They start in the late lane, and are unawaited whatever the catalog and the traffic show.
     #[cbor(n(6), default)]
     #[serde(default)]
     pub late_tables: BTreeSet<String>,
+    /// The tables for whose freshness nobody waits. Their writes are answered at once and their readers never ask, so other sites may
+    /// use a replaced row for a moment. It is for rows of which that does no harm: see journal/freshness-as-a-rule.md.
+    #[n(20)]
+    #[serde(default, deserialize_with = "none_if_empty", serialize_with = "empty_if_none")]
+    pub allow_stale: Option<BTreeSet<String>>,
     /// It has no effect. Stored plans, and the cluster files in backups, may have it.
     #[cbor(n(7), default)]
     #[serde(default)]
@@ -183,6 +202,14 @@ pub struct Settings {
     pub backup: Option<crate::BackupSettings>,
 }
 
+fn none_if_empty<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<BTreeSet<String>>, D::Error> {
+    Ok(Some(BTreeSet::deserialize(from)?).filter(|tables| !tables.is_empty()))
+}
+
+fn empty_if_none<S: serde::Serializer>(tables: &Option<BTreeSet<String>>, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(tables.iter().flatten())
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -193,6 +220,7 @@ impl Default for Settings {
             admin_sites: BTreeSet::new(),
             scope: Scope::default(),
             late_tables: BTreeSet::new(),
+            allow_stale: None,
             direct_connection: false,
             log_statement: Default::default(),
             log_min_duration_statement: Default::default(),

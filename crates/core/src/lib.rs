@@ -30,8 +30,6 @@ mod remains;
 mod replica;
 mod retention;
 mod rules;
-#[doc(hidden)]
-pub use rules::fresh::COMPARED;
 mod run;
 mod site;
 mod status;

@@ -21,13 +21,17 @@ pub enum Mistake {
     IgnoreFormat,
     /// A new leader lets go the answers that were waiting for holders.
     AnswerAtTakeOver,
-    /// A new leader answers writes to late tables at once, whatever its predecessor has assured.
+    /// A new leader covers no summary at first, whatever its predecessor has assured.
     ForgetEarlierAssurances,
     /// A write that leaves a summary as it was is answered before the write that made it so.
     AnswerSecondClosing,
-    /// A transaction uses any part of another site's late rows without waiting.
-    TrustUnwatchedRows,
-    /// A transaction that waits for its clock takes every other site's to show the same.
+    /// A transaction takes an assurance to cover any part of any row.
+    TrustUncoveredRows,
+    /// A writer gives up on a holder that may still be going by its witnesses' vouches.
+    AnswerWhileVouchedFor,
+    /// A holder goes by a vouch however long ago that was made.
+    VouchNeverEnds,
+    /// A transaction that is not covered waits for its own clock, and takes every other site's to show the same.
     TrustWallClocks,
     /// A writer uses a fence as soon as it is granted, without waiting for its clock to reach the start.
     SkipClockWait,

@@ -17,6 +17,7 @@
 //! The schema itself is outside these rules: see `leader/control/schema/mod.rs`.
 //!
 //! An owner with witnesses adds a clause to each rule, so that its rows stay readable while it is lost: see [`witnessed`].
+//! A third rule says how recent a writer's position must be: see [`fresh`].
 //!
 //! # Example: a backedge
 //!

@@ -9,8 +9,8 @@
 //! later. That judges every read that a writer, a follower on an older view or a read-only transaction could have made.
 //!
 //! This is the model of one lane, with uncommitted entries. [`lanes`] has the second lane, summaries and reseeding,
-//! [`schema`] the deciding of changes to the schema, [`fences`] their place in the order, [`change`] a change of placement, and
-//! [`witnesses`] the reading of a lost site's rows.
+//! [`schema`] the deciding of changes to the schema, [`fences`] their place in the order, [`change`] a change of placement,
+//! [`witnesses`] the reading of a lost site's rows, and [`fresh`] the third rule.
 //!
 //! Raft is taken as given, and ranges, relays and collection are left to the simulator.
 //!
@@ -20,6 +20,7 @@
 
 pub mod change;
 pub mod fences;
+pub mod fresh;
 mod frontier;
 pub mod lanes;
 mod placement;

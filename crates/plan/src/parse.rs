@@ -399,12 +399,16 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
             cluster.settings = protocol.try_into().map_err(wrong)?;
             let has_copies =
                 |table: &&String| cluster.copies.contains_key(*table) || cluster.report_copies.contains_key(*table);
-            let (awaited, late) = (&cluster.settings.await_holders, &cluster.settings.late_tables);
-            if let Some(table) = awaited.union(late).find(|table| !has_copies(table)) {
-                return Err(format!("`{key}` names `{table}`, which has no [copies] section; correct the name"));
-            }
-            if let Some(table) = awaited.intersection(late).next() {
-                return Err(format!("`{table}` is under both `await_holders` and `late_tables`; remove it from one"));
+            let (awaited, stale) = (&cluster.settings.await_holders, cluster.settings.allow_stale.clone());
+            for (name, tables) in
+                [("late_tables", &cluster.settings.late_tables), ("allow_stale", &stale.unwrap_or_default())]
+            {
+                if let Some(table) = awaited.union(tables).find(|table| !has_copies(table)) {
+                    return Err(format!("`{key}` names `{table}`, which has no [copies] section; correct the name"));
+                }
+                if let Some(table) = awaited.intersection(tables).next() {
+                    return Err(format!("`{table}` is under both `await_holders` and `{name}`; remove it from one"));
+                }
             }
             if cluster.settings.outages == tidemark_base::OutagePolicy::Carry
                 && cluster.settings.lane_policy() == tidemark_base::LanePolicy::Off

@@ -46,7 +46,9 @@ impl fmt::Display for AsToml<'_> {
         if let Some(order) = &cluster.order {
             writeln!(out, "order = {}", Value::from(order.clone()))?;
         }
-        let settings = toml::Table::try_from(&cluster.settings).expect("settings are a table");
+        let mut settings = toml::Table::try_from(&cluster.settings).expect("settings are a table");
+        // The last release would refuse a file that names it.
+        settings.retain(|key, _| key != "allow_stale" || cluster.settings.allow_stale.is_some());
         settings.iter().try_for_each(|(key, value)| writeln!(out, "{key} = {value}"))
     }
 }

@@ -105,7 +105,6 @@ fn main() -> ExitCode {
                 .take(seeds as usize);
             let summary = run_seeds_with(run_seed, chosen, threads, failures_max);
             println!("{summary}");
-            println!("decisions on freshness that were compared, by ground: {:?}", tidemark_core::COMPARED);
             summary.failures.is_empty()
         }
     };

@@ -66,6 +66,9 @@ pub struct Reliance {
     /// The block, if it has a place in the queues for rows. The clock may be standing still for it.
     #[n(1)]
     pub locker: Option<LockerId>,
+    /// Whether the block allows no lag and may go on to read any copy, so that every writer is asked. It counts from format 12.
+    #[n(2)]
+    pub may_read_more: Option<bool>,
 }
 
 /// Fragments that other sites write, each with a summary that was read of its rows, or none for whole rows.
@@ -206,6 +209,9 @@ pub struct Finished {
     pub absent: Vec<SiteId>,
     #[n(5)]
     pub turn: Option<Box<RowTurn>>,
+    /// For [`Reliance::may_read_more`]: the copies that the position may be too old for, each with a writer that has not answered.
+    #[n(10)]
+    pub unconfirmed: Option<Vec<(OwnerId, SiteId)>>,
     /// Set by the gateway if only single nodes or copies of the `absent` sites lack it.
     #[cbor(skip)]
     pub is_at_each_site: bool,

@@ -25,6 +25,8 @@ pub struct Conduct {
     outages: OutagePolicy,
     #[n(7)]
     backup: Option<BackupSettings>,
+    #[n(8)]
+    allow_stale: Option<BTreeSet<String>>,
 }
 
 impl Conduct {
@@ -35,6 +37,7 @@ impl Conduct {
             lanes,
             await_holders,
             late_tables,
+            allow_stale,
             outages,
             backup,
             // Each node applies these to its own callers.
@@ -45,12 +48,31 @@ impl Conduct {
             log_min_duration_statement: _,
         } = plan.settings.clone();
         let placement = plan.placement.spec().number;
-        Self { placement, leave_behind, fences, lanes, await_holders, late_tables, outages, backup }
+        Self { placement, leave_behind, fences, lanes, await_holders, late_tables, allow_stale, outages, backup }
     }
 
     pub fn in_place_of(&self, others: &Settings) -> Settings {
-        let Self { placement: _, leave_behind, fences, lanes, await_holders, late_tables, outages, backup } =
-            self.clone();
-        Settings { leave_behind, fences, lanes, await_holders, late_tables, outages, backup, ..others.clone() }
+        let Self {
+            placement: _,
+            leave_behind,
+            fences,
+            lanes,
+            await_holders,
+            late_tables,
+            allow_stale,
+            outages,
+            backup,
+        } = self.clone();
+        Settings {
+            leave_behind,
+            fences,
+            lanes,
+            await_holders,
+            late_tables,
+            allow_stale,
+            outages,
+            backup,
+            ..others.clone()
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! What a site's log carries: effects, never SQL. An entry is a list of events.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use tidemark_consensus::{Incarnation, Term};
 use crate::change::{Adoption, FillChunk, Replacement};
 use crate::client::Outcome;
 use crate::conduct::Conduct;
+use crate::cover::Cover;
 use crate::message::Origin;
 use crate::promises::Marks;
 use crate::promises::{Fence, FenceId};
@@ -190,6 +192,9 @@ pub enum Event {
     /// The site that gives the cluster's advisory locks, until a change of placement names another. Only the first counts.
     #[n(50)]
     NameKeeper(#[n(0)] SiteId),
+    /// Which writes wait for their holders from now on. From format 12.
+    #[n(110)]
+    Cover(#[cbor(n(0), with = "adapter")] Arc<Cover>),
     /// No other site's writers can miss what has been committed up to this tick. It ends the waits that an earlier leader began.
     #[n(70)]
     SpreadThrough(#[n(0)] Tick),

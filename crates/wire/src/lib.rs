@@ -7,6 +7,7 @@ pub mod change;
 pub mod client;
 pub mod compare;
 pub mod conduct;
+pub mod cover;
 pub mod detour;
 pub mod event;
 pub mod message;

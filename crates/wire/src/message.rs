@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, Summary, TableId, Tick};
+use tidemark_base::{Fragment, Moment, Position, SiteId, Tick};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
 use crate::change::{FillChunk, PlacementReport};
 use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
 use crate::conduct::Conduct;
+use crate::cover::Assurance;
 use crate::detour::Detoured;
 use crate::schema::{ChangeNumber, SchemaMessage};
 use crate::stream::{Packet, ReseedChunk, ReseedProgress, Stamp, StreamId, StreamKey, StreamNumber, Tenure};
@@ -140,9 +141,6 @@ pub struct Ping {
     pub lanes_made: Position,
     #[cbor(n(19), default)]
     pub has_late_lane: bool,
-    /// What the sender's writers read of the receiver's late tables, and would like it to [watch](Assurance::watched).
-    #[n(23)]
-    pub wishes: Option<Vec<(TableId, Summary)>>,
     /// The sender's site has answered no write above this tick that other sites' writers may read. Nor is any above `time`.
     #[n(24)]
     pub answered_through: Option<Tick>,
@@ -155,20 +153,6 @@ pub struct Ping {
     /// From format 12: the sender has restarted, and `time` only goes on from where it stopped.
     #[n(31)]
     pub is_time_provisional: Option<bool>,
-}
-
-/// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.
-#[derive(Clone, Debug, Encode, Decode)]
-pub struct Assurance {
-    /// It does not cover the writes in or before this tick...
-    #[n(0)]
-    pub floor: Tick,
-    /// ...nor those to these tables...
-    #[n(1)]
-    pub late: Vec<LayoutId>,
-    /// ...unless they change one of these summaries, after the tick that goes with it.
-    #[n(2)]
-    pub watched: Option<Vec<(TableId, Summary, Tick)>>,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.

@@ -11,8 +11,11 @@ use crate::stream::ChangeNumber;
 /// Tables for the late lane, each with the summary that other sites' writers may rely on, if any.
 pub type LateTables = BTreeMap<TableId, Option<Summary>>;
 
-/// For some tables, whether they are late: whether their writes are answered without waiting for holders.
+/// For some tables, whether they are unawaited: whether their writes are answered without waiting for holders.
 pub type Verdicts = BTreeMap<LayoutId, bool>;
+
+/// For some summaries of such tables, whether they change so seldom that those changes should wait all the same.
+pub type SummaryVerdicts = BTreeMap<(TableId, Summary), bool>;
 
 /// Which tables all sites should write in their late lanes. Sites pass on the newest that they know. While they disagree
 /// they are safe, but slow.
@@ -36,6 +39,9 @@ pub struct LaneChoice {
     /// The change of the schema by which that was last done. A site with an older schema leaves the choice alone.
     #[n(5)]
     pub foreseen_by: Option<ChangeNumber>,
+    /// Sites should count how often their writes change each of these too. From format 12.
+    #[n(6)]
+    pub steady: Option<SummaryVerdicts>,
 }
 
 /// One site's writers over about a second. All counts are estimates from a sample.
@@ -51,11 +57,16 @@ pub struct Traffic {
     pub needs: BTreeMap<(TableId, Summary), Summary>,
     /// For each candidate: how many transactions changed it, and how many wrote its table.
     #[n(3)]
-    pub changes: BTreeMap<(TableId, Summary), (u32, u32)>,
+    pub changes: SummaryChanges,
     /// Whether the sender has it from another site.
     #[cbor(n(4), default)]
     pub is_passed_on: bool,
+    /// As `changes`, for [`LaneChoice::steady`], and for the empty summary of each table that others read. From format 12.
+    #[n(5)]
+    pub summary_changes: Option<SummaryChanges>,
 }
+
+pub type SummaryChanges = BTreeMap<(TableId, Summary), (u32, u32)>;
 
 /// What a transaction did, as far as that decides its lane and its wait. Each list is sorted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{SiteId, Span, Tick, adapter};
+use tidemark_base::{Moment, SiteId, Span, Tick, adapter};
+use tidemark_consensus::Term;
 
 use crate::promises::{FenceId, Panel, has_fragment};
 
@@ -27,6 +28,9 @@ pub struct Vouch {
     pub floor: StreamNumber,
     #[cbor(n(4), with = "adapter")]
     pub doubts: Arc<[Doubt]>,
+    /// Which of the witness's leaders made it, and when, as its pings are dated. From format 12.
+    #[n(5)]
+    pub made: Option<(Term, Moment)>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

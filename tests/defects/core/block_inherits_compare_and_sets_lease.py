@@ -1,7 +1,7 @@
 """On a connection whose compare-and-set has lost, a block's write changes nothing, as it misses a reopening that was answered before its BEGIN. No fault.
 
 Class: wrong
-Promise: P26, and docs/freshness.md: "It also sees what other sites had answered by then ... with or without BEGIN". Nothing is under late_tables.
+Promise: P26, and docs/freshness.md: "It also sees what other sites had answered by then ... with or without BEGIN". Nothing is under allow_stale.
 Cause: after a lost compare-and-set, the connection's next read takes a lease for the next transaction. If that is a block,
 `Leases::clock_stopped_at` (crates/core/src/leader/commit/leases.rs) dates its confirmation from that earlier read, and `Currency::blocker` lets it pass.
 Right outcome: the block sees the change, or gets 40001.

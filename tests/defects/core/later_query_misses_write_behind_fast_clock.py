@@ -1,8 +1,8 @@
 """Where a port's clock is ahead and its link is slower one way, a block's second query under `max_lag = 0` misses a write that it had answered.
 
 Class: wrong
-Promise: P36; docs/freshness.md: with `max_lag`, "`0` is the present". The manual states the exception.
-Cause: writers are asked how far they have answered only for what a transaction reads before its first answer.
+Promise: P36; docs/freshness.md: with `max_lag`, "`0` is the present".
+Cause: writers were asked how far they have answered only for what a transaction reads before its first answer.
 Right outcome: the query shows every sale that was answered before the block began, or is refused.
 """
 

@@ -1,7 +1,7 @@
 """After a near port has once looked up a booking, a quiet port's plain bookings all wait for a distant holder, for good.
 
 Class: slow
-Promise: docs/freshness.md: a site watches a summary only "while under about one write in five changes them". Here every write does.
+Promise: docs/freshness.md: a site covers a summary only if "under about one write in four changes it". Here every write does.
 Right outcome: the bookings are answered locally, as before the look-up.
 """
 

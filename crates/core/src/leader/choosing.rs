@@ -21,7 +21,7 @@ impl Leader {
         let newer = Some(&self.pending.frontier.choice).filter(|choice| choice.made > traffic.choice);
         host.outputs.push(Output::send(from, Body::Choice(newer.cloned())));
         match traffic.is_passed_on {
-            true => self.decider.hear(traffic),
+            true => self.decider.hear(host.now, traffic, &self.awaiting),
             false => self.report(host, Traffic { is_passed_on: true, ..traffic }),
         }
     }
@@ -40,7 +40,7 @@ impl Leader {
             self.contacts.ping_all_soon(host.now);
         }
         let samples = self.scheduler.sampler.take_news();
-        if let Some(choice) = self.lateness.anticipate(&self.pending.frontier, samples) {
+        if let Some(choice) = self.awaiting.anticipate(&self.pending.frontier, samples) {
             self.make_choice(host, choice);
         }
         if let Some(traffic) = self.scheduler.sampler.take_report(host.now, &self.pending.frontier.choice) {
@@ -48,7 +48,7 @@ impl Leader {
         }
         if self.reporting.is_chooser(&self.context) {
             let period = self.clocks.tides.timetable.period(self.pending.frontier.clock(Lane::Early));
-            if let Some(choice) = self.decider.poll(host.now, &self.pending.frontier, period, &self.lateness) {
+            if let Some(choice) = self.decider.poll(host.now, &self.pending.frontier, period, &self.awaiting) {
                 self.make_choice(host, choice);
             }
         }
@@ -66,7 +66,7 @@ impl Leader {
     fn report(&mut self, host: &mut Host, traffic: Traffic) {
         for site in self.reporting.receivers(&self.context, host.now) {
             if site == self.context.site {
-                self.decider.hear(traffic.clone());
+                self.decider.hear(host.now, traffic.clone(), &self.awaiting);
             } else {
                 let nodes = self.context.placement().nodes(site);
                 host.outputs.extend(nodes.map(|node| Output::send(node, Body::Traffic(traffic.clone()))));

@@ -3,19 +3,18 @@
 
 mod assurances;
 mod clock_offset;
+mod cover;
 mod interest;
 mod pings;
 mod proof;
 mod questions;
-pub(super) mod watches;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
-use tidemark_wire::message::Assurance;
+use tidemark_base::{Fragment, Lane, LayoutId, Moment, NodeId, Position, SiteId, Tick};
+use tidemark_wire::cover::{Assurance, Cover};
 use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::StreamKey;
 
@@ -24,7 +23,7 @@ use super::contacts::interest::Interest;
 use crate::Term;
 use crate::context::Context;
 use crate::link_survey::is_far_slower;
-use crate::site::SiteState;
+use crate::site::{Frontier, SiteState};
 
 /// One for TCP, one for TLS and two for the nodes' own handshake.
 pub(super) const CONNECTING_ROUND_TRIPS: u32 = 4;
@@ -60,8 +59,6 @@ struct Contact {
     returned_at: Moment,
     round_trip: Option<Duration>,
     clock_offset: ClockOffset,
-    /// The same for the network's time.
-    time_offset: ClockOffset,
     visible_through: Tick,
     stored_through: Tick,
     straggler: Option<Tick>,
@@ -107,40 +104,22 @@ struct Assurances {
     floor: Tick,
     /// The awaited writes that the floor does not cover yet, each with when it must.
     recent: VecDeque<(Moment, Tick)>,
-    /// Each with when it became late. Nothing is assured until they are known.
-    late: Option<BTreeMap<LayoutId, Moment>>,
     /// When the last that an earlier leader can have given ends.
     inherited_until: Moment,
-    watches: Watches,
-}
-
-/// The writer's side of [`watches`].
-#[derive(Default)]
-struct Watches {
-    watches: Vec<Watch>,
-    /// Until then, an earlier leader's assurances may name any of them.
-    inherited_until: Moment,
-    of_catalog: Vec<(TableId, Summary)>,
+    cover: Covering,
+    /// The tick of this leader's last write to each table that other sites' writers may read.
     last_written: BTreeMap<LayoutId, Tick>,
-    /// The last change of each row, until no holder can miss it any more. A fragment's prefix stands for all its rows.
-    spreading: BTreeMap<Bytes, (Tick, Moment)>,
 }
 
-struct Watch {
-    table: TableId,
-    summary: Summary,
-    /// No later change of it has been answered at once.
-    floor: Tick,
-    /// The holders that its changes wait for, each with the last write from before they did. `None` stands for all holders.
-    audience: BTreeMap<Option<SiteId>, Tick>,
-    is_offered: bool,
-    /// When the last assurance that named it ends.
-    binds_until: Moment,
-    debt: u32,
-    forgiven_at: Moment,
-    /// How often its debt has been forgiven since it was last paid.
-    pardons: u32,
-    wanted_at: Moment,
+/// The site's [`cover`], on its way from the chooser to the log and the holders.
+struct Covering {
+    binding: Cover,
+    /// Nothing is assured until the chooser has spoken.
+    proposed: Option<Cover>,
+    /// What assurances name, with the floors of its summaries, and since when.
+    offered: Option<(Cover, Assurance)>,
+    offered_at: Moment,
+    review_at: Moment,
 }
 
 /// Both sides of [`assurances`], with one other site.
@@ -155,8 +134,6 @@ struct Exchanged {
     passed_over: Tick,
     /// With when it ends.
     received: Option<(Assurance, Moment)>,
-    /// What this site asks the other to watch, newest first.
-    wishes: Vec<(TableId, Summary)>,
 }
 
 /// The [`questions`] to one other site.
@@ -173,6 +150,8 @@ pub(in crate::leader) struct Answered {
     /// Of those that other sites' writers may read.
     pub for_writers: Tick,
     pub any: Tick,
+    /// The date of the ping that said so.
+    sent: (Term, Moment),
 }
 
 /// A site's latest ping.
@@ -202,15 +181,14 @@ impl Touch {
 }
 
 impl Contacts {
-    /// Earlier leaders have committed nothing above `clock`.
-    pub fn new(context: Arc<Context>, term: Term, now: Moment, clock: Tick) -> Self {
-        let inherited_until = now + context.tuning.timeouts.assurance_at_writer();
+    /// Earlier leaders have left `frontier`.
+    pub fn new(context: Arc<Context>, term: Term, now: Moment, frontier: &Frontier) -> Self {
         let given = Assurances {
-            floor: clock,
+            floor: frontier.clock(Lane::Early),
             recent: VecDeque::new(),
-            late: None,
-            inherited_until,
-            watches: Watches::new(inherited_until),
+            inherited_until: now + context.tuning.timeouts.assurance_at_writer(),
+            cover: Covering::new(&context, frontier),
+            last_written: BTreeMap::new(),
         };
         let neighbours = context.plan.neighbours(context.site);
         let (sites, due, far, unasked, interest, woke_at) = Default::default();
@@ -385,15 +363,6 @@ impl Contacts {
             Some(crate::ClockOffset { site: self.context.name(site).to_owned(), ahead_ms })
         };
         self.sites.iter().filter_map(describe).collect()
-    }
-
-    /// How far the network's time at `site` is ahead of this one's. Each ping brings this one's up to it, so that is less than a trip.
-    pub fn time_lead(&self, now: Moment, site: SiteId) -> Duration {
-        let ahead_ms = self.sites.get(&site).and_then(|contact| contact.time_offset.ahead_ms(now));
-        #[cfg(debug_assertions)]
-        let ahead_ms = ahead_ms.filter(|_| !crate::Mistake::TrustWallClocks.is_planted());
-        Duration::from_millis(-ahead_ms.unwrap_or_default() as u64)
-            .min(self.context.plan.round_trip(self.context.site, site))
     }
 
     pub fn is_active(&self, now: Moment, site: SiteId) -> bool {

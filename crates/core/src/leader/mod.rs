@@ -51,8 +51,8 @@ use self::pending::Pending;
 use self::streams::canvass::Canvass;
 use self::streams::recognition::Recognition;
 use self::streams::sender::Sender;
+use self::time::chooser::awaiting::Awaiting;
 use self::time::chooser::decider::Decider;
-use self::time::chooser::lateness::Lateness;
 use self::time::chooser::reporting::Reporting;
 use self::time::clock::Clock;
 use self::time::clocks::Clocks;
@@ -82,7 +82,7 @@ pub(crate) struct Leader {
     installer: Installer,
     decider: Decider,
     reporting: Reporting,
-    lateness: Lateness,
+    awaiting: Awaiting,
     outages: Outages,
     is_adopting: bool,
     readiness: Readiness,
@@ -126,14 +126,14 @@ impl Leader {
             schema: SchemaAgreement::new(context.clone(), term, now, adopted),
             oversized_writers: Default::default(),
             recognition: Recognition::new(context.clone(), now, &pending.frontier),
-            contacts: Contacts::new(context.clone(), term, now, state.frontier.clock(Lane::Early)),
+            contacts: Contacts::new(context.clone(), term, now, &state.frontier),
             sender: Sender::new(context.clone(), term),
             scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted).taking_over(&pending.frontier),
             pending,
             clocks,
             decider: Decider::new(context.clone()),
             reporting: Reporting::default(),
-            lateness: Lateness::default(),
+            awaiting: Awaiting::default(),
             outages: Outages::default(),
             half_struck: BTreeMap::new(),
             canvass: Canvass::default(),
@@ -335,7 +335,7 @@ impl Leader {
                 Ok(())
             }
             Done::Catalog(uses) => {
-                self.lateness.note_catalog(&self.context, uses);
+                self.awaiting.note_catalog(&self.context, uses);
                 Ok(())
             }
             Done::Probed(_) => unreachable!("the node gives these to its gateway"),
@@ -364,11 +364,10 @@ impl Leader {
             return Ok(entry);
         }
         self.agree_on_schema(host);
-        let frontier = &self.pending.frontier;
-        if let Some(late) = self.lateness.review(host, self.term, &frontier.choice) {
-            self.contacts.set_late_tables(now, frontier, late.into_iter());
-            self.contacts.foresee_summaries(now, frontier, self.lateness.summaries.clone());
+        if let Some(cover) = self.awaiting.review(host, self.term, &self.pending.frontier.choice) {
+            self.contacts.propose_cover(cover);
         }
+        self.contacts.review_cover(now, &host.replica.view.frontier, &mut self.pending);
         self.review_outages(host);
         self.with_scheduler(host, Scheduler::begin_poll);
         if self.recognition.is_waiting() {
@@ -555,7 +554,7 @@ impl Leader {
         for (fragment, terms) in frontier.own.late.iter() {
             *late.entry(fragment.table).or_default() |= terms.summary.is_some();
         }
-        let names = self.contacts.late_tables().filter_map(|table| self.context.placement().layout_name(table));
+        let names = self.contacts.unawaited_tables().filter_map(|table| self.context.placement().layout_name(table));
         lanes.unawaited_tables = names.map(str::to_owned).collect();
         lanes.late_tables = replica.view.late_tables(now, &late);
     }

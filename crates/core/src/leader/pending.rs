@@ -1,6 +1,7 @@
 //! The site as it will be once all that the leader has decided is committed, and the log entry being filled.
 
 mod cadence;
+mod live_vouches;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tidemark_wire::stream::{Item, Notice, StreamId, Update, Write};
 use tidemark_wire::witness::Witnessing;
 
 use self::cadence::{Cadence, Urgency};
+use self::live_vouches::LiveVouches;
 use super::intents::Intents;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
@@ -45,6 +47,7 @@ pub(super) struct Pending {
     unanswered: Option<Position>,
     bytes: usize,
     pub cadence: Cadence,
+    pub vouches: LiveVouches,
     /// Of the last entry that was proposed, and of the last that was closed.
     last_proposed: LogIndex,
     last_index: LogIndex,
@@ -87,6 +90,7 @@ impl Pending {
     pub fn new(context: Arc<Context>, state: &SiteState) -> Self {
         Self {
             cadence: Cadence::new(&context.tuning),
+            vouches: LiveVouches::default(),
             context,
             frontier: state.frontier.clone(),
             backed_at: Moment(0),

@@ -11,6 +11,7 @@ use tidemark_wire::message::Body;
 use tidemark_wire::promises::{FenceKind, Sites};
 use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
+use tidemark_wire::witness::Witnessing;
 
 use super::control::change::readiness::has_snapshot_after_fill;
 use super::streams::provenance::authenticate;
@@ -69,6 +70,9 @@ impl Leader {
         for item in &mut items {
             if let Item::Notice { notice, .. } = item {
                 self.fit_to_tides(host, writer, notice);
+                if let Notice::Witnessing(Witnessing::Receipt { vouched, .. }) = *notice {
+                    self.pending.vouches.note_receipt(host.now, writer, vouched, &self.context.tuning.timeouts);
+                }
                 self.scheduler.note_notice(&mut self.pending, writer, notice);
             }
         }

@@ -15,6 +15,7 @@
 //! has those too, and any write that it lacks leaves the summary as it was. Ending a panel is a change to every key.
 //!
 //! No clock or timeout appears. A witness that vouches for an owner which is well only delays that owner's next change.
+//! For [freshness](super::fresh), a vouch is a lease as well.
 
 use std::collections::BTreeMap;
 
@@ -68,6 +69,11 @@ impl Testimony<'_> {
     /// The read rule's part: whether every visible change in or before `tick` that could alter these `keys`, or the `needed` summary of them,
     /// has arrived.
     pub fn allows(self, keys: Keys, needed: Option<&Summary>, tick: Tick) -> bool {
+        self.is_clear(keys, needed, |_, vouch| vouch.through >= tick)
+    }
+
+    /// Whether enough of the vouches that `count` leave no such change in doubt.
+    pub fn is_clear(self, keys: Keys, needed: Option<&Summary>, counts: impl Fn(SiteId, &Vouch) -> bool) -> bool {
         let Some(panel) = &self.promises.panel else { return false };
         let sees_only_visible = self
             .promises
@@ -80,22 +86,23 @@ impl Testimony<'_> {
             |doubt: &Doubt| doubt.spans.iter().any(|span| keys.overlaps(span)) && !self.has_closing_of(doubt);
         #[cfg(debug_assertions)]
         let is_in_the_way = |doubt: &Doubt| is_in_the_way(doubt) && !crate::Mistake::IgnoreDoubts.is_planted();
-        let is_clear = |vouch: &&Vouch| vouch.through >= tick && !vouch.doubts.iter().any(is_in_the_way);
+        let is_clear =
+            |&(witness, vouch): &(SiteId, &Vouch)| counts(witness, vouch) && !vouch.doubts.iter().any(is_in_the_way);
         sees_only_visible && self.usable(panel).filter(is_clear).nth(panel.vouches_needed() - 1).is_some()
     }
 
     /// The **carried mark**: the last tick through which [`Self::allows`] holds for keys that are in no doubt.
     pub fn mark(self) -> Option<Tick> {
         let panel = self.promises.panel.as_ref()?;
-        let ticks = || self.usable(panel).map(|vouch| vouch.through);
+        let ticks = || self.usable(panel).map(|(_, vouch)| vouch.through);
         ticks().filter(|&tick| ticks().filter(|&other| other >= tick).count() >= panel.vouches_needed()).max()
     }
 
-    fn usable(&self, panel: &Panel) -> impl Iterator<Item = &Vouch> {
+    fn usable(&self, panel: &Panel) -> impl Iterator<Item = (SiteId, &Vouch)> {
         let is_usable = move |(witness, vouch): &(&SiteId, &Vouch)| {
             vouch.panel == panel.id && panel.witnesses.contains(witness) && vouch.floor <= self.received
         };
-        self.vouches.iter().filter(is_usable).map(|(_, vouch)| vouch)
+        self.vouches.iter().filter(is_usable).map(|(&witness, vouch)| (witness, vouch))
     }
 
     /// Any witness may be the one that knows where the intent was closed.

@@ -107,6 +107,7 @@ impl Rewritten {
             | Event::Conclude { .. }
             | Event::Spread(..)
             | Event::SpreadThrough(_)
+            | Event::Cover(_)
             | Event::ShownThrough(..)
             | Event::SpreadButForNodes(..)
             | Event::CollectGarbage(_) => {}

@@ -15,6 +15,7 @@ use tidemark_base::{
     Tick, adapter,
 };
 use tidemark_wire::change::{Adoption, FillChunk, Replacement};
+use tidemark_wire::cover::Cover;
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises, Sites};
 use tidemark_wire::schema::SchemaEvent;
@@ -71,6 +72,9 @@ pub(crate) struct Frontier {
     /// Kept from the first moment, in format 11, at which the site is known to have no fence anywhere.
     #[n(22)]
     pub asked: Option<AskedFences>,
+    /// Which writes wait for their holders, once that has been logged.
+    #[cbor(n(30), with = "adapter", default)]
+    pub cover: Option<Arc<Cover>>,
     /// The versions of every row of the schema that a read may need, oldest first. The store has them all.
     #[cbor(skip)]
     pub schema: Versions,
@@ -114,6 +118,7 @@ impl Frontier {
             keeping: Keeping::default(),
             receipts: None,
             asked: None,
+            cover: None,
             deleted: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
@@ -328,6 +333,7 @@ impl Frontier {
                 (self.late, self.own.marks) = (None, Marks::all(self.own.marks.early));
             }
             Event::Choose(choice) => self.choice = choice.clone(),
+            Event::Cover(cover) => self.cover = Some(cover.clone()),
             // It took its position when it was prepared.
             Event::Publish(Item::Update(update)) if update.position.is_prepared() => {}
             Event::Publish(Item::Update(update)) => self.note_own_commit(update.position),

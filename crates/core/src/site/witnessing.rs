@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Holding, LayoutId, Mode, Placement, Position, SiteId, Tick};
+use tidemark_base::{Format, Holding, LayoutId, Mode, Moment, Placement, Position, SiteId, Tick};
 use tidemark_wire::promises::{Intent, Promises};
 use tidemark_wire::stream::{Item, Notice, StreamNumber};
 use tidemark_wire::witness::{Doubt, Vouch, Witnessing};
 
 use super::frontier::Frontier;
 use super::inboxes::Inbox;
+use crate::Term;
 use crate::rules::witnessed::Testimony;
 use crate::rules::{Read, prepared_obstacle};
 
@@ -38,17 +39,33 @@ impl Frontier {
             )
     }
 
+    /// Whether the vouches that are `live` say that every change which `read` could notice has come, at whatever position.
+    pub fn is_vouched_for(
+        &self,
+        placement: &Placement,
+        holding: &Holding,
+        read: Read,
+        is_live: impl Fn(SiteId, &Vouch) -> bool,
+    ) -> bool {
+        let &[writer] = placement.writers(read.keys.fragment().owner) else { return false };
+        matches!(holding.mode, Mode::Lazy | Mode::Eager)
+            && self.testimony(placement, writer).is_some_and(|it| it.is_clear(read.keys, read.summary, is_live))
+    }
+
     pub fn carried_mark(&self, placement: &Placement, writer: SiteId) -> Option<Tick> {
         self.testimony(placement, writer)?.mark()
     }
 
     /// What this site would now say of `owner`, if it is one of its witnesses.
-    pub fn vouch_for(&self, owner: SiteId, through: Tick) -> Option<Vouch> {
+    pub fn vouch_for(&self, owner: SiteId, through: Tick, made: (Term, Moment)) -> Option<Vouch> {
         let Inbox { promises, ledger, .. } = self.inbox(owner);
         let panel = promises.panel.as_ref().filter(|panel| panel.witnesses.contains(&self.site()))?;
         let open = panel.intents.iter().map(|it| Doubt { intent: it.id, spans: it.spans.clone(), closed: None });
         let doubts = open.chain(ledger.closed.iter().map(|(_, doubt)| doubt.clone())).collect();
-        Some(Vouch { owner, panel: panel.id, through, floor: ledger.floor, doubts })
+        // The owner learns that there has been a vouch from its going further than the last.
+        let (through, made) = (through.max(ledger.vouched.next()), Some(made));
+        let made = made.filter(|_| self.changes.course.format >= Format::TWELVE);
+        Some(Vouch { owner, panel: panel.id, through, floor: ledger.floor, doubts, made })
     }
 
     /// Takes in what `from`, which may be this site, says in its stream at or before the record `through`.

@@ -40,7 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Position, Workload};
+use tidemark_base::{Fragment, Moment, OwnerId, Position, SiteId, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest};
 use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Input, Program, Read, Statement, errors};
 use tidemark_sql::advisory::{Lock, LockCall};
@@ -93,6 +93,8 @@ pub struct Transaction {
     has_seen_present: bool,
     /// The reads for which they do the same with all that other sites had.
     confirmed_reads: CopiesRead,
+    /// Set once they do so for whatever it may read later, but for these owners' rows, each with a writer that has not answered.
+    unconfirmed: Option<Vec<(OwnerId, SiteId)>>,
     /// Whether it has gone on after an error that came from other sites' rows, which no replay here can check.
     has_unchecked_error: bool,
     /// When its first call arrived.
@@ -183,6 +185,7 @@ impl Transaction {
             has_gone_back: false,
             has_seen_present: false,
             confirmed_reads: CopiesRead::default(),
+            unconfirmed: None,
             has_unchecked_error: false,
             began: now,
             answered_at: None,
@@ -232,6 +235,7 @@ impl Transaction {
         if std::mem::replace(&mut demands.latest_max_lag, max_lag) != max_lag && max_lag.is_some() && self.answered > 0
         {
             demands.read.began = arrived;
+            self.unconfirmed.take_if(|_| settings.freshness.wants_present());
         }
         demands.read.freshness = demands.read.freshness.and(settings.freshness);
         demands.timeout = demands.timeout.into_iter().chain(settings.statement_timeout).min();

@@ -71,6 +71,7 @@ impl Transaction {
             has_gone_back,
             has_seen_present,
             confirmed_reads,
+            unconfirmed,
             has_unchecked_error,
             answered_at,
             client_time,
@@ -116,6 +117,7 @@ impl Transaction {
         (spare.answered_at, spare.client_time) = (*answered_at, *client_time);
         spare.demands = Demands { timeout: None, ..demands.clone() };
         spare.confirmed_reads.clone_from(confirmed_reads);
+        spare.unconfirmed.clone_from(unconfirmed);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));
         spare
     }

@@ -184,8 +184,12 @@ impl Running {
     pub fn resume(mut self, result: LocalResult) -> State {
         match result {
             LocalResult::Ran { report, receipt, rights, is_fruitless_write, copies_read } => {
-                if let Some(doubt) = self.0.transaction.doubt(is_fruitless_write, &receipt, &copies_read) {
+                if let Some(doubt) = self.0.transaction.doubt(is_fruitless_write, self.0.ending, &receipt, &copies_read)
+                {
                     return State::Confirming(Confirming(self.0, doubt));
+                }
+                if let Some(refusal) = self.0.transaction.unconfirmed_read(&receipt) {
+                    return State::refused(refusal);
                 }
                 self.0.is_fruitless_write = is_fruitless_write;
                 self.0.check_request_id(FinishedRun { report, receipt }, rights)

@@ -107,5 +107,5 @@ pub(crate) fn history(
     effects::check(history, coverage)?;
     replay::check(history, placements, remains, clock_error, coverage)?;
     freshness::check(history, placements[0], clock_error)?;
-    replaced_rows::check(history, plans, remains, clock_error)
+    replaced_rows::check(history, plans, remains)
 }

@@ -1,6 +1,6 @@
-//! No transaction went by a row whose replacement had been acknowledged, at any site, before it began.
+//! No transaction went by a row whose replacement had been acknowledged, at any site, before it began, whatever the wall clocks show.
 //!
-//! Only the tables under `late_tables` are exempt. One that reads only a summary may lack a write that has left that as it was.
+//! Only the tables under `allow_stale` are exempt. One that reads only a summary may lack a write that has left that as it was.
 //!
 //! A block begins before its COMMIT is sent. That is allowed for only where a lease has held the clock for it ever since.
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use tidemark_base::{Fragment, Lane, LayoutId, Mode, Plan, Position};
+use tidemark_base::{Formats, Fragment, Lane, LayoutId, Mode, Plan, Position};
 use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
@@ -17,12 +17,7 @@ use crate::program::{Observation, summarize, transcript_of};
 use crate::retiring::Remains;
 
 /// The cluster has had any of `plans`. The writes of a lost site may have been lost with it.
-pub fn check(
-    history: &History,
-    plans: &[&Plan],
-    remains: Option<&Remains>,
-    clock_error: Duration,
-) -> Result<(), Violation> {
+pub fn check(history: &History, plans: &[&Plan], remains: Option<&Remains>) -> Result<(), Violation> {
     if plans.iter().any(|plan| !plan.settings.leave_behind) {
         return Ok(());
     }
@@ -45,7 +40,7 @@ pub fn check(
         let promised_until =
             remains.filter(|it| it.site == submission.node.site).map_or(Duration::MAX, |it| it.given_up_at);
         let began = lease_asked_at(history, plans, submission, receipt.position).unwrap_or(submission.began);
-        let is_promised = |table| !plans.iter().any(|plan| plan.declares_late(table));
+        let is_promised = |table| !plans.iter().any(|plan| plan.waives(table, Formats::KNOWN.newest));
         for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_promised)) {
             let keys = match seen {
                 Observation::Got { key, .. } => (Included(key), Included(key)),
@@ -63,7 +58,7 @@ pub fn check(
                     continue;
                 }
                 ensure!(
-                    *position <= receipt.position || *ended + clock_error > began || *ended >= promised_until,
+                    *position <= receipt.position || *ended > began || *ended >= promised_until,
                     Freshness,
                     "T{id} began on {} at {:?} and ran at {}, on a row that T{writer} had replaced at {position} by {ended:?}: {seen:?}",
                     plans[0].placement.node_name(submission.node),

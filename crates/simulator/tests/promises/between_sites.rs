@@ -306,7 +306,8 @@ fn a_write_to_an_awaited_table_is_answered_once_every_reachable_holder_can_see_i
     for is_awaited in [false, true] {
         let mut mix = mix();
         let settings = &mut Arc::get_mut(&mut mix.plan).expect("the plan is new").settings;
-        if is_awaited { &mut settings.await_holders } else { &mut settings.late_tables }.insert("berths".into());
+        if is_awaited { &mut settings.await_holders } else { settings.allow_stale.get_or_insert_default() }
+            .insert("berths".into());
         let mut cluster = start_with(mix)?;
         let (top, berths) = (cluster.roles(TOP)[0], cluster.place("berths", "TOP"));
         cluster.commit(top, berths, 1)?;

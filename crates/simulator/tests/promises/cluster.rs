@@ -47,9 +47,11 @@ pub fn plan() -> Plan {
     }
 }
 
-/// Lists `tables` under `late_tables`, for a script that times other waits than the one for holders.
+/// Lists `tables` under `late_tables` and `allow_stale`, for a script that times other waits than the one for holders.
 pub fn with_late_tables(mut mix: Mix, tables: &[&str]) -> Mix {
-    Arc::make_mut(&mut mix.plan).settings.late_tables.extend(tables.iter().map(|&table| table.into()));
+    let settings = &mut Arc::make_mut(&mut mix.plan).settings;
+    settings.late_tables.extend(tables.iter().map(|&table| table.into()));
+    settings.allow_stale = Some(settings.late_tables.clone());
     mix
 }
 
@@ -64,6 +66,17 @@ pub fn start_with(mix: Mix) -> Result<Simulation, Violation> {
     simulation.run_for(millis(2000))?;
     simulation.settle()?;
     Ok(simulation)
+}
+
+/// For a script whose staging is a race, which any change of timing may decide otherwise. It begins after each of some delays, until it says that
+/// it was staged.
+pub fn until_staged(script: impl Fn(Duration) -> Result<bool, Violation>) -> Script {
+    for attempt in 0..24 {
+        if script(Duration::from_micros(7_300 * attempt))? {
+            return Ok(());
+        }
+    }
+    panic!("it could not be staged")
 }
 
 pub fn members(site: SiteId) -> Vec<NodeId> {

@@ -274,16 +274,23 @@ fn a_long_last_try_that_holds_up_many_commits_without_the_site() -> Script {
 
 #[test]
 fn a_run_that_holds_keys_is_not_kept_from_running_by_older_ones_that_wait() -> Script {
-    let spin = tidemark_core::Mistake::WakeAllForKeyHolder.plant(hold_keys_behind_a_queue).unwrap_err();
-    assert!(spin.words.contains("spins"), "{spin}");
-    hold_keys_behind_a_queue()
+    assert!(holds_keys_behind_a_queue(Duration::ZERO)?);
+    crate::cluster::until_staged(|delay| {
+        let Err(spin) = tidemark_core::Mistake::WakeAllForKeyHolder.plant(|| holds_keys_behind_a_queue(delay)) else {
+            return Ok(false);
+        };
+        assert!(spin.words.contains("spins"), "{spin}");
+        assert!(holds_keys_behind_a_queue(delay)?, "after {delay:?} it did not commit");
+        Ok(true)
+    })
 }
 
 /// More wait for a thread than one poll may look at. They came first, but had to wait for the clock.
-fn hold_keys_behind_a_queue() -> Script {
+fn holds_keys_behind_a_queue(delay: Duration) -> Result<bool, tidemark_simulator::Violation> {
     let mut mix = mix();
     mix.tuning.limits.serial_units_max = 200;
     let mut cluster = start_with(mix)?;
+    cluster.run_for(delay)?;
     let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
     let Outcome::Finished(now) = cluster.write(leader, vec![Op::put(notes, 0)])? else { panic!("it is refused") };
     let after = Some(Position::end_of(now.position.tick + millis(50)));
@@ -298,6 +305,5 @@ fn hold_keys_behind_a_queue() -> Script {
         cluster.submit(leader, vec![Op::put(notes, 1)])?;
         cluster.run_for(Duration::from_micros(100))?;
     }
-    assert!(matches!(cluster.await_outcome(holder)?, Outcome::Finished(_)));
-    Ok(())
+    Ok(matches!(cluster.await_outcome(holder)?, Outcome::Finished(_)))
 }

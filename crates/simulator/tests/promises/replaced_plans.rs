@@ -222,7 +222,7 @@ fn a_replan_waits_for_a_report_copy_that_its_holder_still_books_from() -> Script
 fn each_part_of_the_wait_for_holders_is_needed() {
     use tidemark_core::Mistake;
     let scripts: [(_, fn() -> Script); 7] = [
-        (Mistake::TrustUnwatchedRows, late_rows::an_exact_reader_of_a_late_row_waits_although_it_writes_that_table),
+        (Mistake::TrustUncoveredRows, late_rows::an_exact_reader_of_a_late_row_waits_although_it_writes_that_table),
         (Mistake::AnswerSecondClosing, late_rows::a_second_sell_out_of_a_row_is_not_answered_before_the_first),
         (Mistake::ForgetEarlierAssurances, late_rows::a_new_leader_keeps_what_the_last_has_assured_of_a_late_table),
         (Mistake::AnswerAtTakeOver, a_booking_sees_every_answered_replan_whichever_leader_is_lost),
@@ -231,9 +231,14 @@ fn each_part_of_the_wait_for_holders_is_needed() {
         (Mistake::AssureWithoutFloor, a_holder_that_is_heard_again_is_told_what_it_has_missed),
     ];
     for (mistake, script) in scripts {
-        let caught = mistake.plant(script).err().unwrap_or_else(|| panic!("nothing caught {mistake:?}"));
-        assert!(caught.words.contains("had replaced"), "{mistake:?}: {caught}");
+        is_caught(mistake, script);
     }
+}
+
+#[cfg(debug_assertions)]
+fn is_caught<T>(mistake: tidemark_core::Mistake, script: impl FnOnce() -> Result<T, Violation>) {
+    let caught = mistake.plant(script).err().unwrap_or_else(|| panic!("nothing caught {mistake:?}"));
+    assert!(caught.words.contains("had replaced"), "{mistake:?}: {caught}");
 }
 
 #[test]
@@ -258,7 +263,7 @@ fn a_table_that_nobody_consults_becomes_late_and_whoever_then_does_waits_until_i
 }
 
 #[test]
-fn nobody_waits_for_a_table_that_the_cluster_file_declares_late() -> Script {
+fn nobody_waits_for_a_table_that_the_cluster_file_allows_to_be_stale() -> Script {
     let mut cluster = start_with(with_late_tables(mix(), &["berths"]))?;
     let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
     let (replan, booking) = (replan(&cluster), booking(&cluster, "LOW", "notes"));

@@ -1,26 +1,49 @@
-//! The holder's side of [assurances](crate::leader::contacts::assurances): how far its clock must have got before a run that has
-//! read other sites' rows, or a part of the catalog that they change, may commit.
+//! Applies [the rule of freshness](crate::rules::fresh) to a run: how far the clock must have got before one that has read other
+//! sites' rows, or a part of the catalog that they change, may commit. It asks the writers for which the rule has no bound.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Fragment, Keys, LayoutId, Mode, Moment, Position, SiteId, Summary, Tick};
-use tidemark_wire::promises::Fence;
+use tidemark_base::{Format, Fragment, Keys, LayoutId, Mode, OwnerId, Position, SiteId, Summary, Tick};
 
 use super::environment::{Arrival, Environment, rows_at};
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
-use crate::leader::contacts::Contacts;
-use crate::leader::contacts::watches::watched_after;
 use crate::rules::Read;
-use crate::rules::fresh::{COMPARED, Knowledge, fresh_rule};
+use crate::rules::fresh::{Knowledge, covered_after, fresh_rule};
 use crate::run::{Ran, is_deletions_key};
-use crate::site::{Frontier, SchemaState};
+use crate::site::SchemaState;
 
 #[derive(Default)]
 pub(super) struct Currency {
     /// For each writer, the waits that its next ping or mark may end.
     waits: BTreeMap<SiteId, Vec<Blocker>>,
+}
+
+/// One look at a run in the tick `at`.
+struct Look<'a, 'b> {
+    context: &'a Context,
+    env: &'a mut Environment<'b>,
+    it: &'a Transaction,
+    at: Tick,
+    /// It must see what had been answered by then.
+    began: Arrival,
+    /// The first tick in which it could commit, for all that is known.
+    awaited: Tick,
+    /// The writers whose news may lower that.
+    unheard: BTreeSet<SiteId>,
+}
+
+/// One read of one writer's rows. A block that only has its reads confirmed does not tell the keys.
+#[derive(Clone, Copy)]
+struct Use<'a> {
+    writer: SiteId,
+    fragment: Fragment,
+    mode: Mode,
+    summary: Option<&'a Summary>,
+    keys: Option<Keys<'a>>,
+    /// No write waits for this copy, so nothing that its writer promises covers it.
+    is_waived: bool,
 }
 
 impl Currency {
@@ -66,97 +89,146 @@ impl Currency {
         }
         // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
-        let leased_at = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some());
+        let began = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some()).unwrap_or(arrival);
+        let mut look = Look { context, env, it, at, began, awaited: at, unheard: BTreeSet::new() };
+        look.at_catalog(ran);
+        if wants_present {
+            look.at_later_reads();
+        }
         let own_reads = ran.reads.outline().map(|read| (read.keys.fragment(), read.summary, Some(read.keys)));
         let blocks_reads = it.reliance.iter().flat_map(|it| it.reads.iter()).map(|(it, summary)| (it, summary, None));
-        let (mut awaited, mut unassured, now) = (at, None, env.now);
-        // A lease stops the clock for a block that may go on to read other rows.
-        let (may_look_ahead, mut unheard) =
-            (it.joining().is_none() && !env.pending.frontier.has_late_lane(), BTreeSet::new());
-        // By the clocks: the first tick that is above all that `writer` can have answered without this site.
-        let past_answers = |contacts: &Contacts, writer, floor: Option<Tick>| {
-            let began = leased_at.map_or_else(|| arrival.tick + contacts.time_lead(now, writer), |it| it.tick);
-            floor.map_or(began, |floor| floor.min(began.previous()).next())
-        };
-        for (origin, first) in missed_changes(&env.pending.frontier.changes, ran, at).filter(|it| it.0 != context.site)
-        {
-            let floor = env.contacts.assurance_from(origin, it.arrived).map(|it| it.floor);
-            if awaited < first && first <= past_answers(env.contacts, origin, floor) {
-                (awaited, unassured) = (first, floor.is_none().then_some(origin));
-            }
-        }
+        let format = look.env.pending.frontier.changes.course.format;
         for (fragment, summary, keys) in own_reads.chain(blocks_reads) {
             let (table, mode) = (fragment.table, context.holding(fragment).map_or(Mode::Own, |holding| holding.mode));
-            let is_waived = mode == Mode::Report || context.plan.declares_late(table.layout);
+            let is_waived = mode == Mode::Report || context.plan.waives(table.layout, format);
             if table.layout < LayoutId::PRIVATE || mode == Mode::Own || is_waived && !wants_present {
                 continue;
             }
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
-                let assurance = env.contacts.assurance_from(writer, it.arrived);
-                let is_late = assurance.is_some_and(|it| it.late.contains(&table.layout))
-                    && !keys.is_some_and(|keys| is_written(it, ran, keys));
-                // Every later write that bears on the read waits for this site.
-                let floor = match assurance {
-                    _ if is_waived => None,
-                    Some(assurance) if is_late => watched_after(assurance, table, summary),
-                    _ if goes_on_stale => continue,
-                    _ => assurance.map(|it| it.floor),
-                };
-                let (is_assured, began) = (assurance.is_some(), leased_at.unwrap_or(arrival));
-                let (mut needed, mut is_known) = (past_answers(env.contacts, writer, floor), true);
-                // An assurance that came after the transaction may have a floor that the clocks take for its future.
-                if let Some(floor) = floor.filter(|&floor| floor >= needed && leased_at.is_none()) {
-                    needed = needed.max(floor.min(env.contacts.known_answered(writer, began.moment)).next());
-                }
-                let mark = env.pending.frontier.promises(writer).marks.late;
-                let below = leased_at.is_none().then_some(needed.max(at));
-                let is_in_sight = || has_all_below(context, &env.pending.frontier, writer, fragment, below);
-                let is_excused = || {
-                    is_away(context, env, writer, is_assured, began.moment)
-                        && (goes_on_stale || outlasts(context, &env.pending.frontier, writer, fragment, summary))
-                };
-                let (ground, extracted) = fresh_rule(Knowledge {
-                    floor,
-                    began: past_answers(env.contacts, writer, None),
-                    last_said: leased_at.is_none().then(|| env.contacts.known_answered(writer, began.moment)),
-                    said: env
-                        .contacts
-                        .said(writer, began.moment)
-                        .map(|it| if mode == Mode::Report { it.any } else { it.for_writers }),
-                    is_in_sight: is_in_sight(),
-                    is_excused: is_excused() || trusts_wall_clocks(),
+                let contacts = &look.env.contacts;
+                let assurance = contacts.assurance_from(writer, it.arrived).filter(|_| !is_waived);
+                let floor = assurance.and_then(|assurance| {
+                    let is_written = || keys.is_some_and(|keys| is_written(it, ran, keys));
+                    covered_after(assurance, table, summary).or_else(|| is_written().then_some(assurance.floor))
                 });
-                if floor.is_none() && !is_in_sight() && !is_excused() && !trusts_wall_clocks() {
-                    let answered = env.contacts.answered_through(now, writer, began.moment);
-                    let answered = answered.map(|it| if mode == Mode::Report { it.any } else { it.for_writers });
-                    let expected = || (needed + env.contacts.time_to_ask(writer)).max(at.next());
-                    (needed, is_known) = (answered.map_or_else(expected, Tick::next), answered.is_some());
-                    // A turn is not worth giving up for an earlier one.
-                    let has_turns = is_assured && env.pending.frontier.has_late_lane() && needed > at.next();
-                    unheard.extend((!is_known && !has_turns).then_some(writer));
-                }
-                assert_eq!(extracted, is_known.then_some(needed), "the pure function decides as this loop does");
-                COMPARED[ground as usize].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-                // The clock trails the slowest copy, but a copy that is ahead of it shows whether there is anything to wait for.
-                if let Some(keys) = keys.filter(|_| is_known && needed > at && mark > at && may_look_ahead) {
-                    if mark.next() < needed {
-                        unheard.insert(writer);
-                    } else if let Some(last) = last_write(context, env, keys, needed.previous()) {
-                        needed = last.next();
-                    }
-                }
-                if needed > awaited {
-                    (awaited, unassured) = (needed, (!is_assured).then_some(writer));
-                }
-                if let Some(summary) = summary.filter(|_| is_late) {
-                    env.contacts.wish(writer, table, summary);
+                let is_excused = || floor.is_some() || assurance.is_none() || contacts.is_silent(look.env.now, writer);
+                if floor.is_none_or(|floor| floor >= at) && !(goes_on_stale && is_excused()) {
+                    look.at_rows(Use { writer, fragment, mode, summary, keys, is_waived }, floor);
                 }
             }
         }
-        unheard.extend(unassured);
-        (awaited, unheard)
+        (look.awaited, look.unheard)
     }
+
+    /// For a block that may go on to read any copy: those that it must not, since their writers have not answered.
+    pub fn unconfirmed(context: &Context, env: &Environment, it: &Transaction) -> Option<Vec<(OwnerId, SiteId)>> {
+        let mut copies = Vec::from_iter(later_reads(context, env, it));
+        copies.retain(|&(_, writer)| env.contacts.said(writer, it.received).is_none());
+        (!copies.is_empty()).then_some(copies)
+    }
+}
+
+impl Look<'_, '_> {
+    /// The read is not simply covered. If it is covered at all, that is after `floor`.
+    fn at_rows(&mut self, read: Use, floor: Option<Tick>) {
+        let Use { writer, keys, .. } = read;
+        let said = self.env.contacts.said(writer, self.began.moment);
+        let said = said.map(|it| if read.mode == Mode::Report { it.any } else { it.for_writers });
+        let Some(mut needed) = self.settle(writer, self.bound(read, said).into_iter().chain(floor).min(), said) else {
+            return;
+        };
+        // The clock trails the slowest copy, but a copy that is ahead of it shows whether there is anything to wait for.
+        // A lease stops the clock for a block that may go on to read other rows.
+        let frontier = &self.env.pending.frontier;
+        let (mark, may_look_ahead) =
+            (frontier.promises(writer).marks.late, self.it.joining().is_none() && !frontier.has_late_lane());
+        if let Some(keys) = keys.filter(|_| needed > self.at && mark > self.at && may_look_ahead) {
+            if mark.next() < needed {
+                self.unheard.insert(writer);
+            } else if let Some(last) = last_write(self.context, self.env, keys, needed.previous()) {
+                needed = last.next();
+            }
+        }
+        self.awaited = self.awaited.max(needed);
+    }
+
+    fn bound(&self, Use { writer, fragment, summary, keys, is_waived, .. }: Use, said: Option<Tick>) -> Option<Tick> {
+        let (contacts, frontier, span) = (&self.env.contacts, &self.env.pending.frontier, fragment.span());
+        let read = Read { keys: keys.unwrap_or(Keys::Span(&span.start, &span.end)), summary };
+        let holding = self.context.holding(fragment).expect("it is a copy");
+        let format = frontier.changes.course.format;
+        let is_live = |witness, vouch: &_| contacts.is_vouch_live(witness, vouch, self.it.arrived, format);
+        let knowledge = Knowledge {
+            assurance: contacts.assurance_from(writer, self.it.arrived).filter(|_| !is_waived),
+            is_vouched_for: !is_waived && frontier.is_vouched_for(self.context.placement(), holding, read, is_live),
+            said,
+            clock: self.began.clock,
+            promises: frontier.promises(writer),
+            is_lazy: holding.marked_writers.contains(&writer),
+            newest: frontier.inbox(writer).newest_version().tick,
+        };
+        fresh_rule(knowledge, read)
+    }
+
+    /// A block's snapshot cannot move once it has given answers, so it asks every writer before the first. It does not wait for one that is
+    /// lost or very slow, whose rows it may never read.
+    fn at_later_reads(&mut self) {
+        let (now, patience) = (self.env.now, self.context.tuning.timeouts.wait_max / 2);
+        for writer in BTreeSet::from_iter(later_reads(self.context, self.env, self.it).into_iter().map(|it| it.1)) {
+            let said = self.env.contacts.said(writer, self.it.received).map(|it| it.any);
+            if said.is_some() || now < self.it.received + patience && !self.env.contacts.is_silent(now, writer) {
+                let needed = self.settle(writer, said, said);
+                self.awaited = self.awaited.max(needed.unwrap_or_default());
+            }
+        }
+    }
+
+    /// A change of the catalog is covered like an awaited table. A run that is past it has seen it, or has met its fence.
+    fn at_catalog(&mut self, ran: &Ran) {
+        let changes = self.env.pending.frontier.changes.clone();
+        for (origin, first) in missed_changes(&changes, ran, self.at).filter(|it| it.0 != self.context.site) {
+            let floor = self.env.contacts.assurance_from(origin, self.it.arrived).map(|it| it.floor);
+            let said = self.env.contacts.said(origin, self.began.moment).map(|it| it.any);
+            if first > self.awaited && floor.into_iter().chain(said).all(|bound| first <= bound.next()) {
+                let needed = self.settle(origin, Some(first.previous()), said);
+                self.awaited = self.awaited.max(needed.unwrap_or_default());
+            }
+        }
+    }
+
+    /// The first tick above `bound`. If the writer's word may come sooner than the clock gets there, this asks for that instead,
+    /// and guesses when the run is worth another look.
+    fn settle(&mut self, writer: SiteId, bound: Option<Tick>, said: Option<Tick>) -> Option<Tick> {
+        #[cfg(debug_assertions)]
+        let bound = if crate::Mistake::TrustWallClocks.is_planted() { Some(self.began.tick.previous()) } else { bound };
+        let (contacts, needed) = (&mut self.env.contacts, bound.map(Tick::next));
+        let is_assured = contacts.assurance_from(writer, self.it.arrived).is_some();
+        if needed.is_some_and(|needed| said.is_some() || needed <= self.at.max(self.began.tick).next()) {
+            self.unheard.extend((!is_assured && needed > Some(self.at)).then_some(writer));
+            return needed;
+        }
+        contacts.ask(self.env.now, writer, self.began.moment);
+        let expected = (self.began.tick + contacts.time_to_ask(writer)).max(self.at.next());
+        let expected = needed.map_or(expected, |needed| needed.min(expected));
+        // A turn is not worth giving up for an earlier one.
+        let has_turns = is_assured && self.env.pending.frontier.has_late_lane() && expected > self.at.next();
+        self.unheard.extend((!has_turns).then_some(writer));
+        self.awaited = self.awaited.max(expected);
+        None
+    }
+}
+
+/// If `it` speaks for a block that may go on to read any copy: the owners of those, each with every other site that writes its rows.
+fn later_reads(context: &Context, env: &Environment, it: &Transaction) -> BTreeSet<(OwnerId, SiteId)> {
+    let may_read_more = it.reliance.as_ref().is_some_and(|it| it.may_read_more == Some(true));
+    if !may_read_more || env.pending.frontier.changes.course.format < Format::TWELVE {
+        return BTreeSet::new();
+    }
+    let placement = context.placement();
+    let copies = placement.holdings(context.site).filter(|(layout, ..)| *layout >= LayoutId::PRIVATE);
+    let writers = copies.flat_map(|(_, owner, _)| placement.writers(owner).iter().map(move |&writer| (owner, writer)));
+    writers.filter(|&(_, writer)| writer != context.site).collect()
 }
 
 /// No other site can have a later version of a row that a run writes, since that would have had to read this one.
@@ -166,60 +238,6 @@ fn is_written(it: &Transaction, ran: &Ran, keys: Keys) -> bool {
     let Keys::One(key) = keys else { return false };
     let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
     ran.writes.get(key).is_some() || is_deletions_key(key) || rehearsed.any(|row| row == key)
-}
-
-fn trusts_wall_clocks() -> bool {
-    #[cfg(debug_assertions)]
-    if crate::Mistake::TrustWallClocks.is_planted() {
-        return true;
-    }
-    false
-}
-
-/// Whether each write of `writer` to `fragment` is either in the copy and below `tick`, or behind a fence that stops a reader.
-/// There is no `tick` under a lease, whose request has found that out for the writes before it.
-fn has_all_below(
-    context: &Context,
-    frontier: &Frontier,
-    writer: SiteId,
-    fragment: Fragment,
-    tick: Option<Tick>,
-) -> bool {
-    let (promises, present) = (frontier.promises(writer), frontier.present());
-    let is_ahead = |fence: &Fence| fence.start >= present && fence.spans.iter().any(|it| it.fragment() == fragment);
-    // A clock that follows this site's has not reached such a fence either.
-    let follows = || !frontier.has_late_lane() && context.placement().upstream(writer).contains(&context.site);
-    !is_marked(context, frontier, writer, fragment)
-        && tick.is_none_or(|tick| {
-            promises.marks.late.next() < tick && (!promises.fences.iter().any(is_ahead) || follows())
-        })
-}
-
-fn is_marked(context: &Context, frontier: &Frontier, writer: SiteId, fragment: Fragment) -> bool {
-    frontier.promises(writer).late.contains_key(&fragment)
-        || context.holding(fragment).is_some_and(|holding| holding.marked_writers.contains(&writer))
-}
-
-/// Whether such a read is promised to go on while `writer` is lost: it needs no mark, or witnesses can carry that.
-/// Any other needs the writer's stream in any case, so it may as well need its answer.
-fn outlasts(
-    context: &Context,
-    frontier: &Frontier,
-    writer: SiteId,
-    fragment: Fragment,
-    read: Option<&Summary>,
-) -> bool {
-    let promises = frontier.promises(writer);
-    let terms = promises.late.get(&fragment);
-    let is_witnessed = terms.is_none_or(|it| it.summary.as_ref().zip(read).is_some_and(|(it, read)| it.covers(read)));
-    !is_marked(context, frontier, writer, fragment) || promises.panel.is_some() && is_witnessed
-}
-
-/// Whether `writer` may not be there to say how far it had answered when a transaction `came`.
-fn is_away(context: &Context, env: &Environment, writer: SiteId, is_assured: bool, came: Moment) -> bool {
-    // A new leader's first assurance takes a round trip more than its first echo.
-    let since = if is_assured { env.now } else { came - context.tuning.timeouts.silence };
-    env.contacts.has_been_silent(env.now, since, writer)
 }
 
 /// The tick of the last write to any of `keys` up to the tick `through`, if the copy is complete that far and can tell.

@@ -44,8 +44,10 @@ pub(in crate::leader) struct Environment<'a> {
 #[derive(Clone, Copy)]
 pub(in crate::leader) struct Arrival {
     pub moment: Moment,
-    /// If the clocks agree, no write that had been answered by then is above this.
+    /// The time then. It only serves to guess how long a wait will be.
     pub tick: Tick,
+    /// Where the site's present stood.
+    pub clock: Tick,
 }
 
 /// What comes of a look at a transaction.
@@ -78,7 +80,8 @@ impl Environment<'_> {
     }
 
     pub fn arrival_of(&self, it: &Transaction) -> Arrival {
-        Arrival { moment: it.received, tick: it.began.min(self.time - self.now.since(it.arrived)) }
+        let tick = it.began.min(self.time - self.now.since(it.arrived));
+        Arrival { moment: it.received, tick, clock: it.clock_at_receipt }
     }
 
     /// Those of `peers` for which a write needs proof of contact: all but the suspended ones that it asks nothing of.

@@ -3,6 +3,7 @@
 //! No other room knows of this one.
 
 mod admission;
+mod changed_summaries;
 mod currency;
 pub(super) mod deduplicator;
 mod early;

@@ -147,7 +147,8 @@ impl Scheduler {
             || env.is_thread_busy
             || self.admission.is_busy(open)
             || self.context.tuning.limits.always_prefetches;
-        let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
+        let clock = env.pending.frontier.present().tick;
+        let mut transaction = Transaction::new((env.now, clock), origin, forwarded, is_prefetched);
         self.row_queues.receive(env.now, &mut transaction);
         match transaction.queueing {
             Some(Queueing::Join(locker, _)) if self.leases.has_deferred(locker) => {

@@ -1,8 +1,7 @@
 //! Commits whose answers wait until other sites can see them.
 //!
-//! A write to a table that is not [late](crate::leader::time::chooser::lateness) waits for each holder whose writers may read it,
-//! or until they [can no longer miss it](crate::leader::contacts::assurances). So does one that changes what is
-//! [watched](crate::leader::contacts::watches) of a late table.
+//! A write that [the rule of freshness](crate::rules::fresh) covers waits for each holder whose writers may read it, or until they
+//! [can no longer miss it](crate::leader::contacts::assurances).
 //!
 //! A change of the schema waits for every site, and a write under `await_holders` for report copies too. For those, a site that is
 //! out of reach is not waited for, one that is merely slow gets as long as any other wait may take, and the answer names each that
@@ -19,28 +18,24 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidemark_base::{Access, Format, Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
+use tidemark_base::{Format, Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 use tidemark_wire::stream::Update;
 
-use super::environment::{Environment, rows_at};
-use crate::View;
+use super::changed_summaries::ChangedSummaries;
+use super::environment::Environment;
 use crate::context::Context;
-use crate::leader::contacts::watches::RowChange;
-use crate::leader::pending::Pending;
+use crate::rules::fresh::{Write, awaits_holder};
 use crate::run::{FirstTry, Ran};
-
-/// A transaction that writes more rows than this is taken to change every summary.
-const COMPARED_ROWS_MAX: usize = 256;
 
 pub(in crate::leader) struct Spreading {
     context: Arc<Context>,
     /// The tables under `await_holders`.
     layouts: BTreeSet<LayoutId>,
     commits: Vec<Commit>,
+    changed: ChangedSummaries,
     /// The last tick of earlier leaders' commits, and the sites whose writers could still miss those.
     earlier: Option<(Tick, BTreeSet<SiteId>)>,
     /// The same tick, and the sites that their answers may name, until those show them.
@@ -105,7 +100,8 @@ impl Commit {
 impl Spreading {
     pub fn new(context: Arc<Context>) -> Self {
         let layouts = context.plan.settings.await_holders.iter().map(|name| context.placement().layout(name)).collect();
-        Self { context, layouts, commits: Vec::new(), earlier: None, unshown: Default::default(), look_at: Moment(0) }
+        let (commits, changed, unshown) = Default::default();
+        Self { context, layouts, commits, changed, earlier: None, unshown, look_at: Moment(0) }
     }
 
     /// Earlier leaders have committed nothing above `clock`.
@@ -138,7 +134,7 @@ impl Spreading {
     }
 
     pub fn inherit(&mut self, old: Self) {
-        self.commits = old.commits;
+        (self.commits, self.changed) = (old.commits, old.changed);
         // A standby that is removed will never confirm it.
         for commit in self.commits.iter_mut().filter(|it| it.awaits_standby) {
             let has_lost_holder = commit.holders.iter().any(|&it| !self.context.placement().has_site(it));
@@ -158,7 +154,7 @@ impl Spreading {
             .as_ref()
             .map(|&(tick, _)| (tick.min(position.tick) - self.context.tuning.timeouts.holders_wait(), tick));
         let context = self.context.clone();
-        let watched = |env: &mut Environment, fragment: Fragment| {
+        let changes = |changed: &mut ChangedSummaries, env: &Environment, fragment: Fragment| {
             let (placement, site) = (context.placement(), context.site);
             let unseen_after = (placement.authors(fragment.owner).len() > 1).then(|| {
                 let seen = context.users_of_rows(fragment).map(|user| env.contacts.visible_through(user)).min();
@@ -171,8 +167,7 @@ impl Spreading {
                 false => unseen_after.is_some_and(|seen| at.tick > seen),
             };
             let unknown = (unspread.is_some() || unseen_after.is_some()).then_some(is_unknown);
-            let rows = || changed_rows(env.now, env.view, env.pending, (ran, position), fragment, unknown);
-            env.contacts.note_write(env.now, position.tick, fragment, rows)
+            changed.note_run(&context, env, (ran, position), fragment, unknown)
         };
         let is_awaited = |&it: &Fragment| {
             it != Fragment::NOTES || !ran.writes.within(it).all(|(key, ..)| Fragment::is_unawaited_note(key))
@@ -182,7 +177,7 @@ impl Spreading {
             committer,
             Commit { tick: position.tick, ..Commit::default() },
             ran.fragments_written().filter(is_awaited),
-            watched,
+            changes,
         )
     }
 
@@ -202,15 +197,16 @@ impl Spreading {
             parts.as_ref().is_none_or(|parts| parts.iter().any(is_it))
         };
         let ids = Fragment::requests(placement.owner_of(context.site));
-        let watched = |env: &mut Environment, it: Fragment| {
-            env.contacts.is_watching(env.now, it.table.layout).then_some(first.tick)
+        let changes = |_: &mut ChangedSummaries, env: &Environment, it: Fragment| {
+            let mut summaries = env.contacts.cover().summaries.iter();
+            summaries.any(|(table, _)| table.layout == it.table.layout).then_some(first.tick)
         };
         self.begin(
             env,
             committer,
             Commit { tick: first.tick, change, ..Commit::default() },
             writable(&context).filter(may_have_written).chain([ids]),
-            watched,
+            changes,
         )
     }
 
@@ -218,12 +214,13 @@ impl Spreading {
     pub fn note_change(&mut self, env: &mut Environment, change: &SchemaChange) {
         let position = change.position();
         let commit = Commit { tick: position.tick, change: Some(change.number), ..Commit::default() };
+        let context = self.context.clone();
         self.begin(
             env,
             Committer { position, ..Committer::default() },
             commit,
             change.rows.iter().flat_map(Update::fragments),
-            |env, fragment| env.contacts.note_write(env.now, position.tick, fragment, || any_rows(fragment)),
+            |changed, env, fragment| changed.note_any_rows(&context, env, position.tick, fragment),
         );
     }
 
@@ -239,8 +236,13 @@ impl Spreading {
         }
         let timeouts = &self.context.tuning.timeouts;
         self.look_at = now + timeouts.heartbeat / 4;
+        self.changed.forget_old(now);
+        // A holder that is out of reach may be going by the witnesses.
+        let may_give_up = pending.vouches.have_ended(now);
         let has_spread = |(tick, users): &mut (Tick, BTreeSet<_>)| {
-            users.retain(|&user| !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick));
+            users.retain(|&user| {
+                !(contacts.can_see(user, *tick) || may_give_up && contacts.pass_over(now, user, *tick))
+            });
             #[cfg(debug_assertions)]
             users.retain(|_| !crate::Mistake::AnswerAtTakeOver.is_planted());
             users.is_empty()
@@ -268,7 +270,7 @@ impl Spreading {
                 commit;
             let may_miss = now < *users_until;
             users.retain(|&mut user| {
-                may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
+                may_miss && !(contacts.can_see(user, *tick) || may_give_up && contacts.pass_over(now, user, *tick))
             });
             holders.retain(|&mut holder| {
                 if holder == self.context.site {
@@ -302,14 +304,14 @@ impl Spreading {
         });
     }
 
-    /// `watched` gives the tick that the holders of a fragment must see even if its table is late.
+    /// `changes` gives the tick that the holders of a fragment must see even if its table is unawaited.
     fn begin(
         &mut self,
         env: &mut Environment,
         Committer { position, haste, awaits_standby }: Committer,
         mut commit: Commit,
         fragments: impl Iterator<Item = Fragment>,
-        watched: impl Fn(&mut Environment, Fragment) -> Option<Tick>,
+        changes: impl Fn(&mut ChangedSummaries, &Environment, Fragment) -> Option<Tick>,
     ) -> Option<Vec<SiteId>> {
         let context = &*self.context;
         if commit.change.is_some() {
@@ -333,12 +335,21 @@ impl Spreading {
                     None => commit.lacks_standby = true,
                 }
             }
-            let watched = context.users_of_rows(fragment).next().and_then(|_| watched(env, fragment));
+            if context.users_of_rows(fragment).next().is_none() {
+                continue;
+            }
+            env.contacts.note_write(table, commit.tick);
+            let frontier = &env.pending.frontier;
+            if context.plan.waives(table, frontier.changes.course.format) {
+                continue;
+            }
+            let changed_at = changes(&mut self.changed, env, fragment);
+            let is_carried = frontier.own.panel.is_some() && context.is_carried(fragment);
+            let write = Write { fragment, tick: commit.tick, is_carried };
             let may_miss = |&user: &_| {
-                let due = match env.contacts.counts_on(env.now, user, table) {
-                    true => Some(commit.tick),
-                    false => watched.filter(|_| env.contacts.watches_for(env.now, user, table)),
-                };
+                let mark = frontier.promises(user).marks.late;
+                let is_awaited = awaits_holder(env.contacts.cover(), &frontier.own, write, user, mark);
+                let due = if is_awaited { Some(commit.tick) } else { changed_at };
                 due.is_some_and(|tick| !env.contacts.can_see(user, tick))
             };
             commit.users.extend(context.users_of_rows(fragment).filter(may_miss));
@@ -364,41 +375,6 @@ impl Spreading {
         self.look_at = env.now;
         Some(absent)
     }
-}
-
-fn any_rows(fragment: Fragment) -> Vec<RowChange> {
-    vec![RowChange { key: Bytes::copy_from_slice(&fragment.prefix()), values: None }]
-}
-
-/// What a run that is about to commit `at` a position does to `fragment`. What earlier leaders or a group's other members did to
-/// the same rows at `unknown` positions counts too, since this leader does not know which of their answers are waiting.
-fn changed_rows(
-    now: Moment,
-    view: &View,
-    pending: &Pending,
-    (ran, at): (&Ran, Position),
-    fragment: Fragment,
-    unknown: Option<impl Fn(Position) -> bool>,
-) -> Vec<RowChange> {
-    if ran.writes.len() > COMPARED_ROWS_MAX || !ran.ranges().is_empty() {
-        return any_rows(fragment);
-    }
-    let stored = |key: &[u8]| rows_at(now, view, pending, at).peek(key).ok().flatten();
-    let before = |key: &[u8]| ran.memo.as_ref().and_then(|memo| memo.value_of(key).cloned()).or_else(|| stored(key));
-    let rows = ran.writes.within(fragment).map(|(key, existed, value)| RowChange {
-        key: key.clone(),
-        values: value.filter(|_| existed).and_then(|after| Some((before(key)?, after.clone()))),
-    });
-    let mut rows = Vec::from_iter(rows);
-    if let Some(is_unknown) = unknown {
-        let run = rows_at(now, view, pending, at);
-        for (key, ..) in ran.writes.within(fragment) {
-            let change =
-                |it: &[Option<Bytes>]| RowChange { key: key.clone(), values: it[1].clone().zip(it[0].clone()) };
-            rows.extend(run.values_since(key, &is_unknown).windows(2).map(change));
-        }
-    }
-    rows
 }
 
 /// One for each kind of table and each owner.

@@ -42,6 +42,7 @@ pub(in crate::leader) struct Transaction {
     pub received: Moment,
     /// The same, or when it last got through the queue for its rows.
     pub arrived: Moment,
+    pub clock_at_receipt: Tick,
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
@@ -111,7 +112,7 @@ pub(in crate::leader) enum State {
 }
 
 impl Transaction {
-    pub fn new(now: Moment, origin: Origin, forwarded: Forwarded, is_prefetched: bool) -> Self {
+    pub fn new((now, clock): (Moment, Tick), origin: Origin, forwarded: Forwarded, is_prefetched: bool) -> Self {
         let Forwarded { request, began, time_left, .. } = forwarded;
         Self {
             origin,
@@ -122,6 +123,7 @@ impl Transaction {
             began,
             received: now,
             arrived: now,
+            clock_at_receipt: clock,
             deadline: now + time_left,
             time_for_fencing: Duration::ZERO,
             has_timeout: request.timeout.is_some(),

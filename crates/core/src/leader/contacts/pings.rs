@@ -62,13 +62,13 @@ impl Contacts {
         }
     }
 
-    /// These have come in `writer`'s stream. The answer to any write that is not to a late table waits for a ping from here.
+    /// These have come in `writer`'s stream. The answer to any write to an awaited table waits for a ping from here.
     pub fn note_received(&mut self, writer: SiteId, items: &[Item]) {
         let Contact { awaited, assurances, .. } = self.contact(writer);
-        let late = assurances.received.as_ref().map_or(&[][..], |(assurance, _)| &assurance.late);
+        let unawaited = assurances.received.as_ref().map_or(&[][..], |(assurance, _)| &assurance.unawaited);
         for item in items {
             if let Item::Update(update) = item
-                && update.fragments().any(|it| !it.is_receipts() && !late.contains(&it.table.layout))
+                && update.fragments().any(|it| !it.is_receipts() && !unawaited.contains(&it.table.layout))
                 && awaited.back().is_none_or(|&last| last < update.position.tick)
             {
                 awaited.truncate(AWAITED_MAX - 1);
@@ -124,7 +124,6 @@ impl Contacts {
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
-        self.hear_wishes(now, from.site, ping.wishes.as_deref().unwrap_or_default());
         let reply = reply?;
         let (echo, held) = reply.echo;
         self.note_proof(now, from.site, reply.echo, reply.doubt);
@@ -141,7 +140,6 @@ impl Contacts {
             let round_trip = now.since(echo).saturating_sub(held);
             contact.round_trip = Some(round_trip);
             contact.clock_offset.note(now, round_trip, time.wall(now), ping.wall);
-            contact.time_offset.note(now, round_trip, time.at(now), ping.time);
         }
         (contact.visible_through, contact.straggler) = (reply.progress.visible_through, reply.progress.straggler);
         contact.stored_through = reply.progress.stored_through.unwrap_or(contact.visible_through);
@@ -166,7 +164,6 @@ impl Contacts {
         if self.due.is_empty() && !is_beat {
             return;
         }
-        self.review_watches(now, pending);
         let sight = host.replica.view.sight_of_site(now, host.members_sight);
         let visible_through = |site| host.replica.view.frontier.inbox(site).promises.marks.late.min(sight.through);
         if is_beat {
@@ -176,7 +173,7 @@ impl Contacts {
             let contact = self.contact(site);
             contact.pinged_at = now;
             contact.awaited.retain(|&tick| tick > visible_through(site));
-            let assurance = self.assure(now, site, [&host.replica.view.frontier, pending]);
+            let assurance = self.assure(now, site);
             let is_question = self.take_question(now, site);
             let relay_key = self.relay_key_for(site);
             let contact = &self.sites[&site];
@@ -204,7 +201,6 @@ impl Contacts {
                 schema: state.frontier.changes.adopted,
                 schema_in_force: stored.changes.in_force_at(stored.present()),
                 assurance,
-                wishes: Some(contact.assurances.wishes.clone()).filter(|it| !it.is_empty()),
                 is_hurried: contact.is_busy(now),
                 answered_through: Some(self.own_answered_through(pending)),
                 is_question,

@@ -45,18 +45,19 @@ impl Contacts {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::{Placement, PlacementSpec, Tick};
+    use tidemark_base::{Placement, PlacementSpec, Rank};
 
     use super::*;
     use crate::Term;
     use crate::context::testing::context_at;
+    use crate::site::Frontier;
 
     /// For how many milliseconds after it was sent a ping proves anything, if it took `now` and the one before it took `last`.
     fn proof_lasts(last: u64, now: u64, was_paused: bool) -> u64 {
         let sites = ["A", "B"].map(|site| (site.into(), 1)).into();
         let context = context_at("A", Placement::new(PlacementSpec { sites, ..PlacementSpec::default() }));
         let (peer, sent, millis) = (SiteId(1), Moment(0) + Duration::from_secs(10), Duration::from_millis);
-        let mut contacts = Contacts::new(context, Term(1), Moment(0), Tick(0));
+        let mut contacts = Contacts::new(context, Term(1), Moment(0), &Frontier::new(SiteId(0), Rank(0)));
         contacts.contact(peer).round_trip = Some(millis(last));
         if was_paused {
             contacts.excuse_silence(sent + millis(now), millis(now));

@@ -6,38 +6,48 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_base::{Format, Moment, SiteId, Tick};
 use tidemark_wire::message::{Ping, Reply};
+use tidemark_wire::witness::Vouch;
 
-use super::{Answered, Contacts, Questions};
+use super::{Answered, Contacts};
+use crate::Term;
 use crate::site::Frontier;
 
 /// The transactions that come within this time share a question.
 const INTERVAL: Duration = Duration::from_millis(5);
 
 impl Contacts {
-    /// As far as `writer` has said, none of its writes that others' writers may read was answered by `moment` above this tick.
-    pub fn known_answered(&self, writer: SiteId, moment: Moment) -> Tick {
-        let Some(answered) = self.sites.get(&writer).map(|it| &it.questions.answered) else { return Tick(0) };
-        let first = answered.get(answered.partition_point(|&(by, _)| by < moment));
-        first.or(answered.back()).map_or(Tick(0), |(_, it)| it.for_writers)
-    }
-
     /// How far `writer` had answered by `moment`, if it has said.
     pub fn said(&self, writer: SiteId, moment: Moment) -> Option<Answered> {
         let answered = &self.sites.get(&writer)?.questions.answered;
         answered.get(answered.partition_point(|&(by, _)| by < moment)).map(|&(_, it)| it)
     }
 
-    /// How far `writer` had answered by `moment`. If it has yet to say, it is asked.
-    pub fn answered_through(&mut self, now: Moment, writer: SiteId, moment: Moment) -> Option<Answered> {
-        let Questions { answered, asked_at } = &self.watch(now, writer).questions;
-        let tick = answered.get(answered.partition_point(|&(by, _)| by < moment)).map(|&(_, tick)| tick);
-        let (is_asked, due) = (*asked_at >= moment, *asked_at + INTERVAL);
-        if tick.is_none() && !is_asked {
-            self.unasked.insert(writer, due);
+    /// Has `writer` asked how far it had answered by `moment`, unless it has been. Nothing waits for that.
+    pub fn ask(&mut self, now: Moment, writer: SiteId, moment: Moment) {
+        let asked_at = self.watch(now, writer).questions.asked_at;
+        if asked_at < moment {
+            self.unasked.insert(writer, asked_at + INTERVAL);
         }
-        tick
+    }
+
+    /// Whether a transaction that came at `moment` may go by the `vouch` of this witness. That is dated like an assurance, by the last of this
+    /// site's pings that the witness had echoed when it made it. Those of format 11 have no date.
+    pub fn is_vouch_live(&self, witness: SiteId, vouch: &Vouch, moment: Moment, format: Format) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::VouchNeverEnds.is_planted() {
+            return true;
+        }
+        let made_after = |made: (Term, Moment)| {
+            if witness == self.context.site {
+                return (made.0 == self.term).then_some(made.1);
+            }
+            let answered = &self.sites.get(&witness)?.questions.answered;
+            Some(answered[answered.partition_point(|(_, it)| it.sent < made).checked_sub(1)?].0)
+        };
+        let until = vouch.made.and_then(made_after).map(|after| after + self.context.tuning.timeouts.assurance());
+        format < Format::TWELVE || until.is_some_and(|until| moment < until)
     }
 
     /// How long a question should take to reach `writer`.
@@ -57,7 +67,7 @@ impl Contacts {
 
     /// What this site's pings say. An early write is not answered before the present has passed it.
     pub(super) fn own_answered_through(&self, pending: &Frontier) -> Tick {
-        let written = self.assurances.watches.last_written.values().copied();
+        let written = self.assurances.last_written.values().copied();
         written.fold(self.assurances.floor, Tick::max).min(pending.present().tick)
     }
 
@@ -69,8 +79,8 @@ impl Contacts {
         let answered = &mut self.contact(site).questions.answered;
         while answered.pop_front_if(|(by, _)| *by < long_ago).is_some() {}
         if answered.back().is_none_or(|&(last, _)| last < by) {
-            answered
-                .push_back((by, Answered { for_writers: ping.answered_through.unwrap_or(ping.time), any: ping.time }));
+            let for_writers = ping.answered_through.unwrap_or(ping.time);
+            answered.push_back((by, Answered { for_writers, any: ping.time, sent: (ping.term, ping.sent) }));
         }
     }
 }

@@ -42,7 +42,7 @@ impl Leader {
             to.iter().for_each(|&holder| self.contacts.need(now, holder));
             // A vouch is of no use later, so none is kept for a holder that is away.
             to.retain(|holder| !self.contacts.is_silent(now, *holder));
-            let Some(vouch) = self.pending.frontier.vouch_for(owner, through) else { continue };
+            let Some(vouch) = self.pending.frontier.vouch_for(owner, through, (self.term, now)) else { continue };
             self.pending.give_notice(to, Notice::Witnessing(Witnessing::Vouch(Box::new(vouch))));
             self.scheduler.note_mark(owner);
             self.scheduler.note_lift_all(owner);

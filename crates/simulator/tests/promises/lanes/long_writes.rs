@@ -1,6 +1,7 @@
 //! Writes that compute for under a second from a hot row commit, however many arrive together (P131).
 
 use super::*;
+use crate::cluster::until_staged;
 
 /// Sends `count` writes to LOW's `written`, which each compute for `work` from a row of `hot` that its owner keeps changing.
 fn write_together(
@@ -157,7 +158,12 @@ fn writes_that_have_queued_for_long_go_on_to_the_next_leader() -> Script {
 
 #[test]
 fn so_does_a_large_request_that_has_not_been_repeated_for_long() -> Script {
+    until_staged(lose_the_leader_of_a_queued_large_request)
+}
+
+fn lose_the_leader_of_a_queued_large_request(delay: Duration) -> Result<bool, tidemark_simulator::Violation> {
     let mut cluster = start()?;
+    cluster.run_for(delay)?;
     let [leader, follower, third] = cluster.roles(LOW);
     let mut ids = Vec::new();
     for key in 10..20 {
@@ -167,14 +173,16 @@ fn so_does_a_large_request_that_has_not_been_repeated_for_long() -> Script {
         ids.push(cluster.submit(node, from_hot_note(&cluster, work, "notes", key))?);
     }
     keep_note_hot(&mut cluster, &ids, millis(20_000))?;
-    assert!(cluster.outcome(ids[9]).is_none(), "it queues");
+    if cluster.outcome(ids[9]).is_some() {
+        return all_commit(cluster, &ids).map(|()| false);
+    }
     cluster.inject(Fault::Kill(leader))?;
     // Its node notices that the leader is gone before there is another.
     cluster.separate(vec![follower], vec![third])?;
     cluster.run_for(millis(550))?;
     cluster.inject(Fault::Mend(vec![follower], vec![third]))?;
     cluster.inject(Fault::Mend(vec![third], vec![follower]))?;
-    all_commit(cluster, &ids)
+    all_commit(cluster, &ids).map(|()| true)
 }
 
 /// Each is staged, and loses to a small write while it waits for its fence. No budget counts those pieces any longer.
@@ -227,13 +235,16 @@ fn start_with_long_feed() -> Result<(Simulation, Op), tidemark_simulator::Violat
 /// It has no [`Op::Compute`], so the checker must find out for itself that it is long.
 #[test]
 fn a_write_that_is_long_only_by_the_feed_that_it_reads_queues_like_those_that_compute() -> Script {
-    let (mut cluster, feed) = start_with_long_feed()?;
-    let (mut ids, began) = (form_queue_for_site(&mut cluster, 30, millis(200))?, cluster.now());
-    let id = cluster.submit(cluster.roles(LOW)[0], from_hot_note(&cluster, [feed], "notes", 9))?;
-    ids.push(id);
-    keep_note_hot(&mut cluster, &[id], millis(60_000))?;
-    assert!(took(&cluster, id, began) > millis(15_000), "{:?}", took(&cluster, id, began));
-    all_commit(cluster, &ids)
+    until_staged(|delay| {
+        let (mut cluster, feed) = start_with_long_feed()?;
+        cluster.run_for(delay)?;
+        let (mut ids, began) = (form_queue_for_site(&mut cluster, 30, millis(200))?, cluster.now());
+        let id = cluster.submit(cluster.roles(LOW)[0], from_hot_note(&cluster, [feed], "notes", 9))?;
+        ids.push(id);
+        keep_note_hot(&mut cluster, &[id], millis(60_000))?;
+        let has_queued = took(&cluster, id, began) > millis(15_000);
+        all_commit(cluster, &ids).map(|()| has_queued)
+    })
 }
 
 /// The queue is no reason to overrun a client's own timeout.

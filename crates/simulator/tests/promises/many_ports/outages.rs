@@ -2,6 +2,7 @@
 
 use tidemark_base::OutagePolicy;
 use tidemark_core::{OutageStatus, Refusal};
+use tidemark_simulator::EPOCH;
 
 use super::*;
 
@@ -104,6 +105,51 @@ fn a_holder_that_lacks_a_change_does_not_read_past_it_whether_or_not_the_witness
         let caught = mistake.plant(read_past_change).unwrap_err();
         assert_eq!(caught.concern, tidemark_simulator::Concern::Serializability, "{caught}");
     }
+}
+
+/// The lost port comes back just as a distant holder is cut off, and its clock leaps past the vouches that this holder still has.
+fn misses_a_sell_out_above_a_vouch(round_trip: Duration) -> Result<bool, Violation> {
+    let (owner, reader) = (SiteId(0), SiteId(4));
+    let adjust = |mix: &mut Mix| {
+        let plan = std::sync::Arc::make_mut(&mut mix.plan);
+        plan.settings.outages = OutagePolicy::Carry;
+        let link = |from, to| match (from, to) {
+            _ if from == to => Duration::ZERO,
+            (4, _) | (_, 4) => round_trip,
+            _ => millis(10),
+        };
+        plan.round_trips = (0..5).map(|from| (0..5).map(|to| link(from, to)).collect()).collect();
+    };
+    let mut ports = Ports::new(5, adjust)?.split_lanes()?;
+    ports.cluster.run_for(millis(3000))?;
+    ports.part(&[owner], Fault::Cut)?;
+    ports.cluster.run_for(millis(3000))?;
+    let booking = ports.booking(reader, 0);
+    assert!(matches!(ports.cluster.write(node_of(reader), booking.clone())?, Outcome::Finished(_)));
+    ports.part(&[owner], Fault::Mend)?;
+    ports.part(&[reader], Fault::Cut)?;
+    ports.cluster.run_for(millis(200))?;
+    let sell_out = Op::Add { place: ports.place("slots", owner), key: 0, amount: 1 };
+    let (id, began) = (ports.cluster.submit(node_of(owner), vec![sell_out])?, ports.cluster.now());
+    while ports.cluster.outcome(id).is_none() {
+        let lead = (20 * (ports.cluster.now() - began)).min(millis(8000));
+        ports.cluster.inject(Fault::SetWallClock(node_of(owner), EPOCH + ports.cluster.now() + lead))?;
+        ports.cluster.run_for(millis(5))?;
+    }
+    let Outcome::Finished(sold_out) = ports.cluster.await_outcome(id)? else { panic!("it has its witnesses") };
+    let booked = ports.cluster.write(node_of(reader), booking)?;
+    Ok(matches!(booked, Outcome::Finished(it) if it.position < sold_out.position))
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn no_holder_goes_by_a_vouch_after_a_port_whose_clock_is_ahead_has_answered_a_change() -> Script {
+    use tidemark_core::Mistake::{AnswerWhileVouchedFor, VouchNeverEnds};
+    for (mistake, round_trip) in [(AnswerWhileVouchedFor, millis(300)), (VouchNeverEnds, millis(600))] {
+        assert!(!misses_a_sell_out_above_a_vouch(round_trip)?, "{round_trip:?}");
+        assert!(mistake.plant(|| misses_a_sell_out_above_a_vouch(round_trip))?, "{mistake:?}");
+    }
+    Ok(())
 }
 
 #[test]

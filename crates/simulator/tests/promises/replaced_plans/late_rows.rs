@@ -1,6 +1,7 @@
-//! The same for a table that the store has found to be late, and that the bookings write themselves.
+//! The same for a table that the store has found to be unawaited, and that the bookings write themselves.
 
-use tidemark_simulator::{EPOCH, counter_up_to};
+use tidemark_base::{PlacementSpec, Plan};
+use tidemark_simulator::{EPOCH, Mix, counter_up_to};
 
 use super::*;
 
@@ -15,7 +16,11 @@ fn booking_if_room(cluster: &Simulation) -> Vec<Op> {
 
 /// TOP's row has room for one, and LOW has asked about that.
 fn start_late() -> Result<Simulation, Violation> {
-    let mut cluster = start()?;
+    start_late_with(mix())
+}
+
+fn start_late_with(mix: Mix) -> Result<Simulation, Violation> {
+    let mut cluster = start_with(mix)?;
     let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
     for _ in 0..80 {
         cluster.write(top, replan(&cluster))?;
@@ -87,7 +92,6 @@ pub(super) fn a_new_leader_keeps_what_the_last_has_assured_of_a_late_table() -> 
     Ok(())
 }
 
-/// The checker excuses wrong clocks, so this counts for itself.
 fn misses_behind_a_fast_clock([lead, delay, since]: [Duration; 3]) -> Result<usize, Violation> {
     let mut cluster = start_late()?;
     let wall = EPOCH + cluster.now() + lead;
@@ -109,7 +113,7 @@ fn an_exact_reader_allows_for_a_writer_whose_clock_is_ahead() -> Script {
     for case in [[50, 0, 4000], [1000, 200, 4000], [3000, 1100, 8000], [400, 0, 0]].map(|it| it.map(millis)) {
         assert_eq!(misses_behind_a_fast_clock(case)?, 0, "{case:?}");
         #[cfg(debug_assertions)]
-        assert!(tidemark_core::Mistake::TrustWallClocks.plant(|| misses_behind_a_fast_clock(case))? > 0, "{case:?}");
+        is_caught(tidemark_core::Mistake::TrustWallClocks, || misses_behind_a_fast_clock(case));
     }
     Ok(())
 }
@@ -128,7 +132,7 @@ fn a_quiet_sites_writes_cease_to_wait_if_they_all_change_the_summary() -> Script
     cluster.finish().map(drop)
 }
 
-/// Only LOW has asked about the row so far, so the sell-out does not wait for MIDDLE.
+/// Only LOW has read the row so far.
 #[test]
 fn a_holder_that_begins_to_read_a_summary_misses_no_change_of_it() -> Script {
     let mut cluster = start_late()?;
@@ -142,9 +146,9 @@ fn a_holder_that_begins_to_read_a_summary_misses_no_change_of_it() -> Script {
     cluster.finish().map(drop)
 }
 
-/// TOP's stream still comes, while each site takes the other to be out of reach. So the sell-out waits for nobody.
-fn misses_of_a_silent_writers_sell_out() -> Result<usize, Violation> {
-    let mut cluster = start_late()?;
+/// TOP's stream still comes, while each site takes the other to be out of reach. So the sell-out does not wait for LOW.
+fn misses_of_a_silent_writers_sell_out(mix: Mix) -> Result<usize, Violation> {
+    let mut cluster = start_late_with(mix)?;
     let (top, low, wall) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0], EPOCH + cluster.now() + millis(1000));
     members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
     cluster.inject(Fault::SlowSite(TOP, millis(200)))?;
@@ -163,8 +167,60 @@ fn misses_of_a_silent_writers_sell_out() -> Result<usize, Violation> {
 
 #[test]
 fn no_booking_misses_the_sell_out_of_a_silent_writer_whose_clock_is_ahead() -> Script {
-    assert_eq!(misses_of_a_silent_writers_sell_out()?, 0);
+    let copies = [("berths".into(), [("TOP".into(), ["LOW".into()].into())].into())].into();
+    let placement = Placement::new(PlacementSpec { copies, ..plan().placement.spec().clone() });
+    let with_no_other_holder = || Mix::quiet(Plan { placement: placement.clone(), relays: [].into(), ..plan() });
+    for mix in [mix(), with_no_other_holder()] {
+        assert_eq!(misses_of_a_silent_writers_sell_out(mix)?, 0);
+    }
     #[cfg(debug_assertions)]
-    assert!(tidemark_core::Mistake::TrustWallClocks.plant(misses_of_a_silent_writers_sell_out)? > 0);
+    is_caught(tidemark_core::Mistake::TrustWallClocks, || misses_of_a_silent_writers_sell_out(with_no_other_holder()));
     Ok(())
+}
+
+#[test]
+fn a_new_leader_answers_a_plain_write_at_once_although_a_holder_is_out_of_reach() -> Script {
+    let mut cluster = start_late()?;
+    let [leader, follower, _] = cluster.roles(TOP);
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    cluster.inject(Fault::HandOver(leader))?;
+    cluster.run_for(millis(50))?;
+    for (amount, is_change) in [(1, false), (-2, true)] {
+        let write = add(&cluster, amount);
+        let took = time(&mut cluster, follower, write)?;
+        assert!(if is_change { took > millis(500) } else { took < millis(20) }, "adding {amount} took {took:?}");
+    }
+    cluster.finish().map(drop)
+}
+
+/// TOP holds LOW's hot row on a backedge, and LOW's clock follows no other. So it writes behind its standing fence before TOP's clock is there.
+/// TOP's pings then go unanswered for a while, and at last LOW is lost.
+fn read_an_eager_copy_behind_a_fast_clock() -> Script {
+    let copies = [("slots".into(), [("LOW".into(), ["TOP".into()].into())].into())].into();
+    let placement = Placement::new(PlacementSpec { copies, ..plan().placement.spec().clone() });
+    let mut plan = Plan { placement, relays: [].into(), ..plan() };
+    plan.settings.late_tables.insert("slots".into());
+    plan.settings.lanes = tidemark_base::LanePolicy::Off;
+    let mut cluster = start_with(Mix::quiet(plan))?;
+    let ([top, low], slots) = ([TOP, LOW].map(|it| cluster.roles(it)[0]), cluster.place("slots", "LOW"));
+    let read = |cluster: &Simulation, key| vec![Op::Get(slots, key), Op::put(cluster.place("notes", "TOP"), 1)];
+    let wall = EPOCH + cluster.now() + millis(1000);
+    members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
+    for fault in [Fault::SlowSite(LOW, millis(200)), Fault::SlowSite(TOP, millis(900)), cut(TOP, LOW)] {
+        cluster.inject(fault)?;
+        for _ in 0..150 {
+            cluster.submit(low, vec![Op::put(slots, 0)])?;
+            cluster.submit(top, read(&cluster, 0))?;
+            cluster.run_for(millis(20))?;
+        }
+    }
+    cluster.run_for(millis(3000))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn no_reader_of_an_eager_copy_misses_a_write_of_a_site_whose_clock_is_ahead() -> Script {
+    #[cfg(debug_assertions)]
+    is_caught(tidemark_core::Mistake::TrustWallClocks, read_an_eager_copy_behind_a_fast_clock);
+    read_an_eager_copy_behind_a_fast_clock()
 }

@@ -92,7 +92,7 @@ impl Terms {
         for fragment in Vec::from_iter(self.intended.keys().copied()) {
             self.note_write(now, fragment, leases, pending);
         }
-        let patience = self.context.tuning.timeouts.wait_max / 2;
+        let patience = self.context.tuning.timeouts.wait_max;
         for (_, (mut claim, _)) in self.intended.extract_if(.., |_, (_, since)| now.since(*since) > patience) {
             pending.release_intent(&mut claim);
         }
@@ -170,7 +170,8 @@ impl Terms {
             (self.intended.entry(fragment).or_insert((IntentClaim::default(), now)), fragment.span());
         match pending.intend(now, claim, &[Keys::Span(&span.start, &span.end)]) {
             Witnessed::NotYet(_) => None,
-            Witnessed::From(tick) => Some(tick),
+            // The writes that these terms hide are answered at once, so no holder may still take them for visible.
+            Witnessed::From(tick) => pending.vouches.have_ended(now).then_some(tick),
         }
     }
 

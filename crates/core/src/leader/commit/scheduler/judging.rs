@@ -144,7 +144,7 @@ impl Scheduler {
         // A block that has lost says nothing of what it writes. Its retry will.
         if ran.result.as_ref().is_ok_and(|verdict| verdict.commit) {
             let holds_rows = it.locker().is_some_and(|locker| self.row_queues.has_had_turn(locker));
-            self.sampler.note(&ran, holds_rows, &env.pending.frontier.choice);
+            self.sampler.note(&ran, holds_rows, &env.pending.frontier);
         }
         let (answer, has_lost) = match &mut ran.result {
             Ok(verdict) => (std::mem::take(&mut verdict.answer), verdict.has_lost),
@@ -197,6 +197,7 @@ impl Scheduler {
             lag: it.began.since(position.tick),
             waited_for,
             absent: absent.unwrap_or_default(),
+            unconfirmed: Currency::unconfirmed(&self.context, env, it),
             is_at_each_site: false,
             turn,
         };

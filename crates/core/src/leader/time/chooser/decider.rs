@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{LanePolicy, Moment, Summary, TableId};
+use tidemark_base::{Format, LanePolicy, Moment, Summary, TableId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
+use super::awaiting::{Awaiting, Evidence};
 use super::costs::{Delays, Workload};
 use super::foresight::Foresight;
-use super::lateness::{Evidence, Lateness};
 use super::sampler::LISTED_MAX;
+use super::steadiness::Steadiness;
 use crate::context::Context;
 use crate::site::Frontier;
 
@@ -38,6 +39,7 @@ pub(in crate::leader) struct Decider {
     context: Arc<Context>,
     workload: Workload,
     evidence: Evidence,
+    steadiness: Steadiness,
     look_at: Moment,
     /// What the period of the tides is, or would be with one lane.
     period: Duration,
@@ -55,6 +57,7 @@ impl Decider {
             context,
             workload,
             evidence: Evidence::default(),
+            steadiness: Steadiness::default(),
             look_at: Moment(0),
             period: Duration::ZERO,
             proposed: None,
@@ -67,7 +70,9 @@ impl Decider {
         self.context = context;
     }
 
-    pub fn hear(&mut self, Traffic { shapes, needs, changes, .. }: Traffic) {
+    pub fn hear(&mut self, now: Moment, traffic: Traffic, awaiting: &Awaiting) {
+        self.steadiness.hear(now, &traffic, &awaiting.unawaited);
+        let Traffic { shapes, needs, changes, .. } = traffic;
         // What came before the first writer that reads another site's rows was probably the loading of the tables.
         if !self.workload.has_remote_reads() && shapes.keys().any(|shape| !shape.remote_reads.is_empty()) {
             self.workload = Workload::default();
@@ -103,10 +108,11 @@ impl Decider {
         now: Moment,
         frontier: &Frontier,
         period: Duration,
-        lateness: &Lateness,
+        awaiting: &Awaiting,
     ) -> Option<LaneChoice> {
         if now < self.look_at {
-            return None;
+            let current = self.steadiness.is_due(now).then(|| frontier.choice.clone())?;
+            return Some(self.with_steady(now, current, frontier, awaiting)).filter(|it| *it != frontier.choice);
         }
         self.look_at = now + self.context.tuning.clocks.choice_interval;
         self.since_switch = self.since_switch.saturating_add(1);
@@ -126,14 +132,22 @@ impl Decider {
             if writers >= WRITERS_MIN && self.workload.has_remote_reads() && self.workload.is_measured() {
                 current.is_measured = Some(true);
             }
-            if let Some((late, candidates)) = self.look(&current, period, &lateness.foresight) {
+            if let Some((late, candidates)) = self.look(&current, period, &awaiting.foresight) {
                 (current.late, current.candidates) = (late.into(), candidates.into());
             }
         }
         self.fade();
         current.sampled =
-            Some(self.evidence.judge(&current, &lateness.by_catalog)).filter(|verdicts| !verdicts.is_empty());
+            Some(self.evidence.judge(&current, &awaiting.by_catalog)).filter(|verdicts| !verdicts.is_empty());
+        let current = self.with_steady(now, current, frontier, awaiting);
+        self.steadiness.fade();
         (current != frontier.choice).then_some(current)
+    }
+
+    fn with_steady(&mut self, now: Moment, choice: LaneChoice, frontier: &Frontier, awaiting: &Awaiting) -> LaneChoice {
+        let is_wanted = |table: TableId| awaiting.unawaited.contains(&table.layout) && !frontier.is_dropped(table);
+        let steady = self.steadiness.judge(now, choice.steady.as_ref(), &awaiting.summaries, is_wanted);
+        LaneChoice { steady: steady.filter(|_| frontier.changes.course.format >= Format::TWELVE), ..choice }
     }
 
     fn look(

@@ -1,6 +1,6 @@
 //! The lanes that the cluster file and the catalog call for, before any sample has been taken.
 //!
-//! The late lane gets the [late](super::lateness) tables, and whatever a function writes together with them. It gets the tables
+//! The late lane gets the [unawaited](super::awaiting) tables, and whatever a function writes together with them. It gets the tables
 //! that no other site holds as well, unless a function writes them in the early lane. With one lane their writes were local, and so they stay.
 //!
 //! It is only a start. Once samples show what writers read of other sites, the [decider](super::decider) goes by those.

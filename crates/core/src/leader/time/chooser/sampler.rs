@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, LayoutId, Mode, Moment, SiteId, Summary, TableId};
-use tidemark_wire::traffic::{LaneChoice, RemoteRead, Shape, Traffic};
+use tidemark_base::{Format, Fragment, LayoutId, Mode, Moment, SiteId, Summary, TableId};
+use tidemark_wire::traffic::{LaneChoice, RemoteRead, Shape, SummaryChanges, Traffic};
 
 use crate::context::Context;
 use crate::run::Ran;
+use crate::site::Frontier;
 
 /// About this many commits are looked at for each report.
 const SAMPLES: u32 = 200;
@@ -32,7 +33,7 @@ impl Sampler {
     }
 
     /// `ran` is about to commit.
-    pub fn note(&mut self, ran: &Ran, holds_rows: bool, choice: &LaneChoice) {
+    pub fn note(&mut self, ran: &Ran, holds_rows: bool, frontier: &Frontier) {
         self.commits += 1;
         if !self.commits.is_multiple_of(self.stride) {
             return;
@@ -45,7 +46,7 @@ impl Sampler {
             shape.writes.push(fragment.table);
             shape.shared_writes.extend(self.context.users_of_rows(fragment).next().map(|_| fragment.table.layout));
             shape.has_eager_peers |= self.context.holding(fragment).is_some_and(|it| !it.eager_peers.is_empty());
-            self.note_changes(ran, fragment, choice);
+            self.note_changes(ran, fragment, frontier);
         }
         shape.shared_writes.sort_unstable();
         shape.shared_writes.dedup();
@@ -108,15 +109,22 @@ impl Sampler {
     }
 
     /// A row that the run's memo no longer has counts as changed.
-    fn note_changes(&mut self, ran: &Ran, fragment: Fragment, choice: &LaneChoice) {
-        for candidate @ (_, summary) in choice.candidates.iter().filter(|(table, _)| *table == fragment.table) {
+    fn note_changes(&mut self, ran: &Ran, fragment: Fragment, frontier: &Frontier) {
+        let count = |changes: &mut SummaryChanges, summary: &Summary| {
             let summarize = |value| self.context.executor.summarize(value, summary);
             let is_changed = ran.writes.within(fragment).any(|(key, _, new)| {
                 let old = ran.memo.as_ref().and_then(|memo| memo.value_of(key));
                 old.zip(new).is_none_or(|(old, new)| summarize(old) != summarize(new))
             });
-            let (changed, written) = self.traffic.changes.entry(candidate.clone()).or_default();
+            let (changed, written) = changes.entry((fragment.table, summary.clone())).or_default();
             (*changed, *written) = (*changed + self.stride * u32::from(is_changed), *written + self.stride);
+        };
+        let (choice, is_of_table) = (&frontier.choice, |(table, _): &&(TableId, Summary)| *table == fragment.table);
+        choice.candidates.iter().filter(is_of_table).for_each(|(_, summary)| count(&mut self.traffic.changes, summary));
+        if frontier.changes.course.format >= Format::TWELVE && self.context.users_of_rows(fragment).next().is_some() {
+            let (changes, existence) = (self.traffic.summary_changes.get_or_insert_default(), Summary::default());
+            let listed = choice.steady.iter().flat_map(BTreeMap::keys).filter(is_of_table).map(|(_, summary)| summary);
+            listed.filter(|it| **it != existence).chain([&existence]).for_each(|summary| count(changes, summary));
         }
     }
 }

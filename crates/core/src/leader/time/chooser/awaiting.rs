@@ -1,19 +1,20 @@
-//! Knows which tables are *late*, with one lane or two: those that hold what bookings make, and not what they go by. Their writes
-//! are answered without waiting for holders, unless they change what is [watched](crate::leader::contacts::watches).
+//! Proposes the site's [`Cover`]. It knows which tables are *unawaited*, with one lane or two: those that hold what bookings make, and not
+//! what they go by. Their writes are answered without waiting for holders, unless they change a [steady](super::steadiness) summary.
 //!
 //! A transaction *consults* a table if it reads other sites' rows of it, and writes only other tables. Those are its *outcomes*. A
-//! table is late if it is an outcome and is seldom consulted. That is known from four sources, of which the first that speaks counts:
+//! table is unawaited if it is an outcome and is seldom consulted. That is known from four sources, of which the first that speaks counts:
 //! the cluster file, the samples ([`Evidence`]), the catalog's functions, and a place in the late lane. A table of which none speaks is
-//! not late.
+//! awaited.
 //!
-//! A wrong verdict moves a wait, since whoever reads more of a late table waits in its writers' place.
+//! A wrong verdict only moves a wait, since whoever reads what is not covered asks its writer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::{CatalogUses, FunctionUses, LayoutId, Position, Summary, TableId};
+use tidemark_wire::cover::Cover;
 use tidemark_wire::schema::ChangeNumber;
-use tidemark_wire::traffic::{LaneChoice, Shape, Traffic, Verdicts};
+use tidemark_wire::traffic::{LaneChoice, Shape, SummaryVerdicts, Traffic, Verdicts};
 
 use super::foresight::{Foresight, widen};
 use super::sampler::LISTED_MAX;
@@ -25,20 +26,21 @@ use crate::{BackgroundJob, Output, SchemaVersion, Term};
 
 /// This many writes that consult nothing say as much as one outcome.
 const PLAIN_WRITES_PER_OUTCOME: f64 = 64.0;
-/// A table becomes late with this many outcomes for each time that it is consulted, and ceases to be with fewer than that.
-const LATE_FROM: f64 = 4.0;
-const EARLY_BELOW: f64 = 2.0;
+/// A table becomes unawaited with this many outcomes for each time that it is consulted, and ceases to be with fewer than that.
+const UNAWAITED_FROM: f64 = 4.0;
+const AWAITED_BELOW: f64 = 2.0;
 /// How many consulting transactions the catalog's verdict is worth.
 const CATALOG_WEIGHT: f64 = 4.0;
 /// About this many of each table's transactions are remembered, however long ago they were.
 const REMEMBERED: f64 = 512.0;
 
 #[derive(Default)]
-pub(in crate::leader) struct Lateness {
+pub(in crate::leader) struct Awaiting {
     pub(super) by_catalog: Verdicts,
     pub(super) foresight: Foresight,
     /// What the functions that write read of other sites' rows, if most writes would leave it alone.
-    pub summaries: Vec<(TableId, Summary)>,
+    pub(super) summaries: Vec<(TableId, Summary)>,
+    pub(super) unawaited: BTreeSet<LayoutId>,
     /// The last choice that was held against that.
     anticipated: Option<Position>,
     /// The schema that those are of, or are being worked out for.
@@ -60,7 +62,7 @@ struct Counts {
     plain_writes: f64,
 }
 
-impl Lateness {
+impl Awaiting {
     /// A choice that adds what this site foresees or has just sampled, if the present one lacks any of that. Any site may make it at
     /// once. It touches only what the decider has left open, and sites with the same schema foresee the same, so none undoes another's.
     pub fn anticipate(&mut self, frontier: &Frontier, samples: Option<&Traffic>) -> Option<LaneChoice> {
@@ -92,8 +94,8 @@ impl Lateness {
         (choice != *current).then_some(choice)
     }
 
-    /// The late tables, if they may have changed. Each comes with whether it was learned, and not declared.
-    pub fn review(&mut self, host: &mut Host, term: Term, choice: &LaneChoice) -> Option<BTreeMap<LayoutId, bool>> {
+    /// What the site should cover, if that may have changed.
+    pub fn review(&mut self, host: &mut Host, term: Term, choice: &LaneChoice) -> Option<Cover> {
         let context = &host.replica.view.context;
         // Which of a function's reads count depends on the placement.
         if self.listed_for.take_if(|(old, _)| !Arc::ptr_eq(old, context)).is_some() {
@@ -104,12 +106,16 @@ impl Lateness {
             return None;
         }
         self.listed_for = Some((context.clone(), choice.made));
-        let learned = all_verdicts(choice, &self.by_catalog).into_iter().filter(|&(_, is_late)| is_late);
-        let mut late: BTreeMap<_, _> = learned.map(|(it, _)| (it, true)).collect();
+        let learned = all_verdicts(choice, &self.by_catalog).into_iter().filter(|&(_, is_unawaited)| is_unawaited);
         let (settings, placement) = (&context.plan.settings, context.placement());
-        late.extend(settings.late_tables.iter().map(|name| (placement.layout(name), false)));
-        late.retain(|&table, _| placement.layout_name(table).is_none_or(|name| !settings.await_holders.contains(name)));
-        Some(late)
+        let declared = settings.late_tables.iter().chain(settings.allow_stale.iter().flatten());
+        self.unawaited = learned.map(|(it, _)| it).chain(declared.map(|name| placement.layout(name))).collect();
+        self.unawaited
+            .retain(|&it| placement.layout_name(it).is_none_or(|name| !settings.await_holders.contains(name)));
+        let mut steady = SummaryVerdicts::from_iter(self.summaries.iter().map(|it| (it.clone(), true)));
+        steady.extend(choice.steady.clone().into_iter().flatten());
+        let summaries = steady.into_iter().filter_map(|(summary, is_steady)| is_steady.then_some(summary)).collect();
+        Some(Cover { unawaited: self.unawaited.clone(), summaries, followed: BTreeSet::new() })
     }
 
     /// `None` if they could not be read. The earlier verdicts then stand.
@@ -121,8 +127,8 @@ impl Lateness {
             self.by_catalog =
                 judge_functions(&uses.functions, &copied.map(|(name, _)| placement.layout(name)).collect());
             let mut verdicts = self.by_catalog.clone();
-            for (names, is_late) in [(&settings.late_tables, true), (&settings.await_holders, false)] {
-                verdicts.extend(names.iter().map(|name| (placement.layout(name), is_late)));
+            for (names, is_unawaited) in [(&settings.late_tables, true), (&settings.await_holders, false)] {
+                verdicts.extend(names.iter().map(|name| (placement.layout(name), is_unawaited)));
             }
             let needs = uses.functions.iter().filter(|it| !it.writes.is_empty()).flat_map(|it| &it.needs);
             let clamps =
@@ -191,15 +197,15 @@ impl Evidence {
     pub fn judge(&mut self, current: &LaneChoice, by_catalog: &Verdicts) -> Verdicts {
         let (before, mut verdicts) = (all_verdicts(current, by_catalog), current.sampled.clone().unwrap_or_default());
         for (&table, Counts { consulted, outcomes, plain_writes }) in &mut self.0 {
-            let doubt = |is_late| if by_catalog.get(&table) == Some(&is_late) { CATALOG_WEIGHT } else { 0.0 };
+            let doubt = |is_unawaited| if by_catalog.get(&table) == Some(&is_unawaited) { CATALOG_WEIGHT } else { 0.0 };
             let credit = *outcomes + *plain_writes / PLAIN_WRITES_PER_OUTCOME;
-            let was_late = before.get(&table) == Some(&true);
-            let is_late = match was_late {
-                true => credit >= EARLY_BELOW * (*consulted - doubt(true)),
-                false => credit >= 1.0 + LATE_FROM * (*consulted + doubt(false)),
+            let was_unawaited = before.get(&table) == Some(&true);
+            let is_unawaited = match was_unawaited {
+                true => credit >= AWAITED_BELOW * (*consulted - doubt(true)),
+                false => credit >= 1.0 + UNAWAITED_FROM * (*consulted + doubt(false)),
             };
-            if is_late != was_late {
-                verdicts.insert(table, is_late);
+            if is_unawaited != was_unawaited {
+                verdicts.insert(table, is_unawaited);
             }
             let kept = (REMEMBERED / (*consulted + *outcomes + *plain_writes)).min(1.0);
             [consulted, outcomes, plain_writes].into_iter().for_each(|count| *count *= kept);
@@ -237,13 +243,19 @@ mod tests {
         }
     }
 
-    /// The late tables after each look.
-    fn late_after(looks: &[&[(&Shape, f64)]]) -> Vec<Vec<LayoutId>> {
+    /// The unawaited tables after each look.
+    fn unawaited_after(looks: &[&[(&Shape, f64)]]) -> Vec<Vec<LayoutId>> {
         let (mut evidence, mut choice) = (Evidence::default(), LaneChoice::default());
         let look = |samples: &&[(&Shape, f64)]| {
             samples.iter().for_each(|(shape, count)| evidence.note(shape, *count));
             choice.sampled = Some(evidence.judge(&choice, &Verdicts::new()));
-            choice.sampled.iter().flatten().filter(|(_, is_late)| **is_late).map(|(&table, _)| table).collect()
+            choice
+                .sampled
+                .iter()
+                .flatten()
+                .filter(|(_, is_unawaited)| **is_unawaited)
+                .map(|(&table, _)| table)
+                .collect()
         };
         looks.iter().map(look).collect()
     }
@@ -251,25 +263,25 @@ mod tests {
     #[test]
     fn one_booking_shows_its_outcomes_for_good_and_a_rare_report_changes_nothing() {
         let (book, report) = (shape(&[PLANS, SAILINGS], &[SAILINGS]), shape(&[SAILINGS], &[INVOICES]));
-        let late = late_after(&[&[(&book, 1.0)], &[], &[(&book, 20.0), (&report, 1.0)]]);
-        assert_eq!(late, [vec![SAILINGS], vec![SAILINGS], vec![SAILINGS, INVOICES]]);
+        let unawaited = unawaited_after(&[&[(&book, 1.0)], &[], &[(&book, 20.0), (&report, 1.0)]]);
+        assert_eq!(unawaited, [vec![SAILINGS], vec![SAILINGS], vec![SAILINGS, INVOICES]]);
     }
 
     #[test]
-    fn a_table_that_bookings_consult_is_not_late_whatever_its_own_writers_consult() {
+    fn a_table_that_bookings_consult_is_awaited_whatever_its_own_writers_consult() {
         let (book, replan) = (shape(&[PLANS], &[SAILINGS]), shape(&[WEATHER], &[PLANS]));
-        let late = late_after(&[&[(&replan, 1.0)], &[(&book, 1.0)], &[(&book, 28.0), (&replan, 100.0)]]);
-        assert_eq!(late, [[PLANS], [SAILINGS], [SAILINGS]]);
+        let unawaited = unawaited_after(&[&[(&replan, 1.0)], &[(&book, 1.0)], &[(&book, 28.0), (&replan, 100.0)]]);
+        assert_eq!(unawaited, [[PLANS], [SAILINGS], [SAILINGS]]);
     }
 
     #[test]
-    fn a_table_that_nobody_consults_is_late_only_after_many_writes() {
+    fn a_table_that_nobody_consults_is_unawaited_only_after_many_writes() {
         let (write, fruitless) = (shape(&[], &[PLANS]), shape(&[PLANS], &[]));
-        assert_eq!(late_after(&[&[(&write, 63.0), (&fruitless, 9.0)], &[(&write, 1.0)]]), [vec![], vec![PLANS]]);
+        assert_eq!(unawaited_after(&[&[(&write, 63.0), (&fruitless, 9.0)], &[(&write, 1.0)]]), [vec![], vec![PLANS]]);
     }
 
     #[test]
-    fn a_function_keeps_a_table_early_only_if_it_writes_and_may_read_other_sites_rows() {
+    fn a_function_keeps_a_table_awaited_only_if_it_writes_and_may_read_other_sites_rows() {
         let uses = |reads: &[_], writes: &[_]| FunctionUses {
             reads: reads.iter().copied().collect(),
             writes: writes.iter().map(|&layout| TableId { layout, serial: 0 }).collect(),
