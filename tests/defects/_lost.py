@@ -8,7 +8,7 @@ from defaults import attempt, cluster, connect, not_staged, sql
 
 CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 100 }\nB.C = 10\n[report_copies.sailings]\nB = ["A"]
 [report_copies.bookings]\nB = ["A"]\n[report_copies.notes]\nB = ["C"]\n[backup]\nto = "%s"\n"""
-TABLES = """CREATE TABLE sailings (port text, n int, free int, x text, y text, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY);
+TABLES = """CREATE TABLE sailings (port text, n int, free int, x text, y text, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port);
 CREATE TABLE bookings (port text, id int, n int, PRIMARY KEY (port, id), FOREIGN KEY (port, n) REFERENCES sailings)"""
 RETIRE = ["retire", "B", "--heir", "A", "--yes", "--lost"]
 UNACCEPTED = "SET tidemark.use_unaccepted_rows = on; "

@@ -21,7 +21,7 @@ def check(first_file, maker, has_old_file=False, sites_after=BOTH):
     with cluster(first_file, "--memory", "128") as (folder, sites):
         a, node = sites["A"], sites["A"]["nodes"][0]
         command = Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1]
-        patiently(sites[maker], "CREATE TABLE slots (port text PRIMARY KEY, buyer text)")
+        patiently(sites[maker], "CREATE TABLE slots (port text PRIMARY KEY, buyer text) WITH (tidemark.owner_column = port)")
         patiently(a, BUYER), patiently(a, "INSERT INTO slots VALUES ('A')")
         if "control" in sys.argv:
             apply(folder, sites_after + '[standby]\nA = "B"\n').check_returncode()

@@ -13,7 +13,10 @@ def hot_row():
     """Yields a function that says how many tries, up to 8, a block needs that reads the row and then runs some statements."""
     with cluster("[sites]\nA = 1\n") as (_, sites):
         writer, done, wrote = connect(sites["A"]), threading.Event(), threading.Event()
-        sql(writer, "CREATE TABLE hot (port text PRIMARY KEY, n bigint, note text); INSERT INTO hot VALUES ('A', 0)")
+        sql(
+            writer,
+            "CREATE TABLE hot (port text PRIMARY KEY, n bigint, note text) WITH (tidemark.owner_column = port); INSERT INTO hot VALUES ('A', 0)",
+        )
 
         def keep_writing():
             while not done.is_set():

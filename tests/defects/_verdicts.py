@@ -23,7 +23,10 @@ def stricter_at_b():
             return [sql(connect(sites[it]), f"SELECT v FROM t WHERE port = '{it}'")[0][0] for it in "AB"]
 
         a, password = connect(sites["A"]), secrets.token_hex()
-        sql(a, "CREATE TABLE t (port text PRIMARY KEY, v int); CREATE TABLE rates (id int PRIMARY KEY, n int)")
+        sql(
+            a,
+            "CREATE TABLE t (port text PRIMARY KEY, v int) WITH (tidemark.owner_column = port); CREATE TABLE rates (id int PRIMARY KEY, n int)",
+        )
         sql(a, "CREATE VIEW rate AS SELECT 2 AS n; CREATE SCHEMA other; CREATE VIEW other.rate AS SELECT n FROM rates LIMIT 1")
         sql(a, f"CREATE ROLE other SUPERUSER LOGIN PASSWORD '{password}'")
         sql(connect(sites["B"]), "SET LOCAL tidemark.max_lag = 0; TABLE rates")

@@ -28,7 +28,7 @@ def everywhere(names, text):
 
 
 with scratch, cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 30 }\n[copies.t]\nA = ["B"]\n', "--memory", "128") as (folder, sites):
-    sql(a := connect_node(sites["A"], sites["A"]["nodes"][0]), "CREATE TABLE t (o text PRIMARY KEY, n int)")
+    sql(a := connect_node(sites["A"], sites["A"]["nodes"][0]), "CREATE TABLE t (o text PRIMARY KEY, n int) WITH (tidemark.owner_column = o)")
     began = time.time()
     sql(a, "INSERT INTO t VALUES ('A', 0)"), sql(a, REQUEST)
     move_to(58 * 60)

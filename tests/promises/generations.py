@@ -15,7 +15,7 @@ world, ids, positions, roles = Turmoil(__doc__, ["plans"], 'await_holders = ["pl
 wrong, counts, drawn = world.wrong, world.counts, {}
 PARTS = """CREATE OR REPLACE FUNCTION generation() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN {g}; END $$; CREATE OR REPLACE VIEW shown AS SELECT {g} AS g;
     COMMENT ON TABLE wide IS '{g}'; CREATE TABLE made{g} (k int PRIMARY KEY)"""
-SCHEMA = f"CREATE TABLE plans (o text PRIMARY KEY, n int); CREATE TABLE wide (o text PRIMARY KEY, c0 int); CREATE TABLE desk (o text, id int, PRIMARY KEY (o, id)); CREATE SEQUENCE s; {PARTS.format(g=0)}"
+SCHEMA = f"CREATE TABLE plans (o text PRIMARY KEY, n int) WITH (tidemark.owner_column = o); CREATE TABLE wide (o text PRIMARY KEY, c0 int) WITH (tidemark.owner_column = o); CREATE TABLE desk (o text, id int, PRIMARY KEY (o, id)); CREATE SEQUENCE s; {PARTS.format(g=0)}"
 # Each gives rows of a subject and its number: the generation, an owner's counter, or a table's OID.
 QUERIES = ["SELECT 'generation', generation()", "SELECT 'generation', g FROM shown", "SELECT 'generation', obj_description('wide'::regclass, 'pg_class')",
            "SELECT 'generation', substr(attname, 2) FROM pg_attribute WHERE attrelid = 'wide'::regclass AND attnum = 2",

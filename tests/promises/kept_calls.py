@@ -44,7 +44,7 @@ def nemesis():
 
 with cluster(TOML, "--memory", "128") as (folder, sites):
     change(
-        """CREATE TABLE calls (o text, id bigint, PRIMARY KEY (o, id)); CREATE TABLE rates (o text PRIMARY KEY); CREATE SCHEMA other;
+        """CREATE TABLE calls (o text, id bigint, PRIMARY KEY (o, id)); CREATE TABLE rates (o text PRIMARY KEY) WITH (tidemark.owner_column = o); CREATE SCHEMA other;
         CREATE ROLE ann LOGIN PASSWORD 'secret'; CREATE ROLE bob LOGIN PASSWORD 'secret'; CREATE ROLE desk; GRANT USAGE ON SCHEMA other TO ann, bob;
         GRANT ALL ON calls, rates TO desk;"""
         + ";".join(DEFINE.format(schema, BODIES[False].format(0)) for schema in ("public", "other"))

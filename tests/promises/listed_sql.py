@@ -32,7 +32,7 @@ BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE t SET s = NULL WHERE o = 'A' AND k 
 BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM t ORDER BY k; COMMIT
 SET statement_timeout = '90s'; SHOW statement_timeout; RESET statement_timeout; SHOW statement_timeout
 DROP FUNCTION f(integer[]); DROP FUNCTION twice
-CREATE TABLE gone (o text PRIMARY KEY); DROP TABLE gone
+CREATE TABLE gone (o text PRIMARY KEY) WITH (tidemark.owner_column = o); DROP TABLE gone
 42P01 SELECT * FROM gone""".split("\n")
 
 

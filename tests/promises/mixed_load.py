@@ -9,7 +9,7 @@ SCHEMA = [f"""CREATE TABLE marks (o text, id bigint, PRIMARY KEY (o, id)); CREAT
     CREATE TABLE parent (o text, k int, PRIMARY KEY (o, k)); CREATE TABLE child (o text, k int, po text, pk int, PRIMARY KEY (o, k));
     CREATE TABLE tags (o text, k int, code varchar(8), n int, PRIMARY KEY (o, k));
     CREATE FUNCTION fee() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 0; END $$; CREATE VIEW rate AS SELECT 0 AS r;
-    CREATE TABLE guarded (o text PRIMARY KEY, n int); CREATE TABLE probes (o text PRIMARY KEY, n int); CREATE SEQUENCE s;
+    CREATE TABLE guarded (o text PRIMARY KEY, n int) WITH (tidemark.owner_column = o); CREATE TABLE probes (o text PRIMARY KEY, n int) WITH (tidemark.owner_column = o); CREATE SEQUENCE s;
     CREATE ROLE clerk LOGIN PASSWORD 'secret'"""] + [f"CREATE TABLE h{home} {HOME}" for home in HOMES]
 OWNED = ["acct", "spare", "parent", "child", "tags", "live", "shadow", "marks"]
 WRITES = {"A": "AAG", "B": "B", "C": "CCG", "D": "D"}

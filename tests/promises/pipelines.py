@@ -14,7 +14,7 @@ parser.add_argument("seconds", type=int), parser.add_argument("prefix"), parser.
 options = parser.parse_args()
 TOML = f'''[sites]\nA = 3\nB = 3\nC = 3\n[links]\nA = {{ B = 20, C = 40 }}\nB = {{ C = 30 }}\n[groups]\nG = ["A", "B", "C"]\n[settings]\nlanes = "{options.lanes}"
 [copies.totals]\nA = ["B"]\nB = ["C"]\nC = ["A"]\n[copies.lines]\nA = ["B"]\nC = ["A"]\n'''
-SCHEMA = """CREATE TABLE totals (o text PRIMARY KEY, n bigint); CREATE TABLE lines (s bigserial PRIMARY KEY, o text, id int, step int, n bigint, pad text) WITH (tidemark.owner_column = 'o');
+SCHEMA = """CREATE TABLE totals (o text PRIMARY KEY, n bigint) WITH (tidemark.owner_column = o); CREATE TABLE lines (s bigserial PRIMARY KEY, o text, id int, step int, n bigint, pad text) WITH (tidemark.owner_column = 'o');
     CREATE INDEX ON lines (id); CREATE FUNCTION post(me text, request int, number int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE mine bigint; BEGIN
     UPDATE totals SET n = n + 1 WHERE o = me RETURNING n INTO mine; INSERT INTO lines (o, id, step, n) VALUES (me, request, number, mine); RETURN mine; END $$"""
 TEXTS = dict(name="SELECT set_config('tidemark.request_id', $1, false)", post="SELECT post($1, $2, $3)", lock="SELECT pg_advisory_xact_lock($1::int)",

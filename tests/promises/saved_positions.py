@@ -94,7 +94,7 @@ def client(site):
     while not is_over.wait(0.02):
         stamp, text, effects = random.getrandbits(48), "", []
         if random.random() < 0.015:
-            text += f"CREATE TABLE made_{stamp} (owner text PRIMARY KEY); ALTER TABLE cells ADD c{stamp} integer DEFAULT 1;"
+            text += f"CREATE TABLE made_{stamp} (owner text PRIMARY KEY) WITH (tidemark.owner_column = owner); ALTER TABLE cells ADD c{stamp} integer DEFAULT 1;"
             effects.append(("tables", stamp, 0))
         for owner in [site, "G"][: random.randint(1, 2)]:
             cell, is_kept = random.randrange(200), random.random() < 0.7

@@ -29,7 +29,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     b = connect(sites["B"])
     sql(b, "INSERT INTO own SELECT 'B', g, g FROM generate_series(1, 100) g")
     fault(folder, "partition", "A", "B"), time.sleep(1)
-    expect("P135", attempt(b, "CREATE TABLE IF NOT EXISTS own (o text PRIMARY KEY)"), -1)
+    expect("P135", attempt(b, "CREATE TABLE IF NOT EXISTS own (o text PRIMARY KEY) WITH (tidemark.owner_column = o)"), -1)
     expect("P129", [attempt(connection, "ALTER TABLE own ADD never int") for connection in (a, b)], ["55T01"] * 2)
     expect("P129", attempt(b, "INSERT INTO own VALUES ('B', 101, 101)"), 1)
     fault(folder, "heal"), time.sleep(2)

@@ -28,7 +28,7 @@ const AFTER: &str = "[sites]\nNEW = 1\nC = 1\nB = 1\nA = 1\n[links]\nA = { B = 4
                      [report_copies.leases]\nA = ['NEW']\nB = ['NEW']\nC = ['NEW']\n";
 
 const SCHEMA: &str = r#"
-CREATE TABLE pools (lane text PRIMARY KEY, free bigint NOT NULL CHECK (free >= 0));
+CREATE TABLE pools (lane text PRIMARY KEY, free bigint NOT NULL CHECK (free >= 0)) WITH (tidemark.owner_column = lane);
 CREATE TABLE leases (port text, id uuid DEFAULT gen_random_uuid(), PRIMARY KEY (port, id));
 CREATE FUNCTION take() RETURNS void LANGUAGE sql AS $$ UPDATE pools SET free = free - 1 WHERE lane = 'LANE' $$;
 CREATE FUNCTION lease(at text) RETURNS void LANGUAGE plpgsql AS $$
@@ -39,7 +39,7 @@ CREATE TABLE "Odd one" ("select" text, port text, a integer, b text, price numer
 CREATE INDEX ON "Odd one" (price);
 CREATE FUNCTION all_pools() RETURNS SETOF pools LANGUAGE sql AS 'SELECT * FROM pools';
 CREATE FUNCTION pair() RETURNS TABLE (x integer, y text) LANGUAGE sql AS $$ SELECT 1, 'it''s' $$;
-CREATE TABLE empty (port text PRIMARY KEY);
+CREATE TABLE empty (port text PRIMARY KEY) WITH (tidemark.owner_column = port);
 CREATE ROLE desk LOGIN PASSWORD 'secret' IN ROLE tidemark_writer;
 "#;
 

@@ -160,7 +160,7 @@ fn a_machine_is_replaced_at_a_new_address_under_load_with_no_restart_of_the_othe
     let names = ["A-1", "A-2", "A-3", "B-1", "B-2", "B-3"];
     let mut nodes = names.map(start);
     let target = |site| Endpoints::read(&cluster.path("data/endpoints.json")).unwrap().direct(site).unwrap();
-    let schema = "CREATE TABLE totals (owner text PRIMARY KEY, total bigint); INSERT INTO totals VALUES ('A', 0)";
+    let schema = "CREATE TABLE totals (owner text PRIMARY KEY, total bigint) WITH (tidemark.owner_column = owner); INSERT INTO totals VALUES ('A', 0)";
     await_value(&target("A"), &format!("SET tidemark.request_id = 'schema'; {schema}; SELECT 1"), "1");
 
     // The client knows the old and the new addresses from the start.

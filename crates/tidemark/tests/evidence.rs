@@ -97,7 +97,10 @@ fn bench_keeps_the_invariants_in_every_style_and_reports_from_receipts() {
 
 #[test]
 fn a_history_is_recorded_beside_other_tables_and_judged_by_a_log_of_outside_faults() {
-    let cluster = Cluster::start(SMALL_FREIGHT, "CREATE TABLE sailings (port text PRIMARY KEY)");
+    let cluster = Cluster::start(
+        SMALL_FREIGHT,
+        "CREATE TABLE sailings (port text PRIMARY KEY) WITH (tidemark.owner_column = port)",
+    );
     cluster.check_fails("verify --dir data --seconds 1 --record history", "this cluster has tables");
     cluster.run("verify --dir data --beside --seconds 3 --clients 1 --record history");
     let said = cluster.run("verify --judge history");

@@ -138,7 +138,10 @@ fn commands_at_the_same_time_lose_no_change_and_start_no_node_twice() {
 
 #[test]
 fn a_commit_that_needs_a_lost_peer_is_told_so_though_its_answers_have_changed() {
-    let cluster = Cluster::start(THREE_SITES, &format!("{NOTES} CREATE TABLE own (owner text PRIMARY KEY, n integer)"));
+    let cluster = Cluster::start(
+        THREE_SITES,
+        &format!("{NOTES} CREATE TABLE own (owner text PRIMARY KEY, n integer) WITH (tidemark.owner_column = owner)"),
+    );
     cluster.await_rows("C", "INSERT INTO own VALUES ('C', 0) ON CONFLICT DO NOTHING", "");
     let mut wire = Wire::connect(&cluster.dsn("C"));
     let begin = "ROLLBACK; BEGIN; SELECT n FROM own; INSERT INTO notes VALUES ('C', 1, '')";

@@ -136,7 +136,7 @@ fn all_that_follows_an_error_in_a_pipeline_is_skipped() {
 #[test]
 fn a_pipeline_sees_its_own_tables_and_commits_at_its_sync() {
     let (server, mut wire) = start();
-    wire.statement("CREATE TABLE u (owner text PRIMARY KEY, n integer)", &[]);
+    wire.statement("CREATE TABLE u (owner text PRIMARY KEY, n integer) WITH (tidemark.owner_column = owner)", &[]);
     wire.parse("", "INSERT INTO u VALUES ('A', $1) RETURNING n").bind("", "", &["7"], true).message(b'D', &[b"P\0"]);
     wire.execute("", 0)
         .check_sync(r"parsed; bound; CREATE TABLE; parsed; bound; <n>; [\x00\x00\x00\x07]; INSERT 0 1; idle");
@@ -148,7 +148,10 @@ fn a_pipeline_sees_its_own_tables_and_commits_at_its_sync() {
     assert_eq!(wire.value("SELECT n FROM u"), "8");
 
     wire.parse("all", "SELECT * FROM u").check_sync("parsed; idle");
-    wire.check("DROP TABLE u; CREATE TABLE u (owner text PRIMARY KEY, n text)", "DROP TABLE; CREATE TABLE; idle");
+    wire.check(
+        "DROP TABLE u; CREATE TABLE u (owner text PRIMARY KEY, n text) WITH (tidemark.owner_column = owner)",
+        "DROP TABLE; CREATE TABLE; idle",
+    );
     assert!(wire.bind("", "all", &[], false).execute("", 0).message(b'S', &[]).replies().ends_with("!0A000; idle"));
 }
 

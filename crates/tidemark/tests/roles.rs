@@ -49,7 +49,7 @@ fn neither_readers_nor_writers_can_take_all_the_connections() {
 fn a_role_may_do_only_what_its_group_may_at_every_node() {
     let cluster = start(THREE_SITES);
     let schema_changes = [
-        "CREATE TABLE other (owner text PRIMARY KEY)",
+        "CREATE TABLE other (owner text PRIMARY KEY) WITH (tidemark.owner_column = owner)",
         "/* first */ drop table if exists nothing",
         "DROP FUNCTION save",
         "CREATE INDEX ON notes (body)",

@@ -12,7 +12,7 @@ use support::{Cluster, eventually};
 const PORTS: &str =
     "sites = { A = 1, B = 1, S = 1 }\nlinks = { A = { B = 20, S = 120 }, B = { S = 20 } }\ncopies.room.B = ['A']\n";
 const STANDBY: &str = "standby.A = 'S'\n";
-const SCHEMA: &str = "CREATE TABLE room (port text PRIMARY KEY, free integer);
+const SCHEMA: &str = "CREATE TABLE room (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port);
     CREATE TABLE slots (port text, id integer, PRIMARY KEY (port, id));";
 const AWAIT: &str = "SET tidemark.await_standby = on";
 

@@ -32,7 +32,10 @@ def repeat(site):
 def run(more):
     seen = {}
     with store() as (path, url), cluster(f'{CLUSTER}{more}[backup]\nto = "{url}"\n') as (folder, sites):
-        patiently(sites["P"], "CREATE TABLE slots (port text PRIMARY KEY, sold integer); INSERT INTO slots VALUES ('P', 0)")
+        patiently(
+            sites["P"],
+            "CREATE TABLE slots (port text PRIMARY KEY, sold integer) WITH (tidemark.owner_column = port); INSERT INTO slots VALUES ('P', 0)",
+        )
         repeat(sites["P"]), patiently(sites["H"], f"SET tidemark.max_lag = 0; {COUNT}")
         must(folder, "fault", "kill", "P")
         must(folder, "retire", "P", "--heir", "H", "--yes", "--lost", "--accept", "--give-up-saved-writes")

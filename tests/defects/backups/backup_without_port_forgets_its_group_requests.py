@@ -16,7 +16,10 @@ SELL = "SET tidemark.request_id = 'desk-1'; UPDATE slots SET sold = sold + 1 WHE
 
 with tempfile.TemporaryDirectory() as tmp:
     with cluster(CLUSTER) as (folder, sites):
-        patiently(sites["P"], "CREATE TABLE slots (port text PRIMARY KEY, sold integer); INSERT INTO slots VALUES ('G', 0)")
+        patiently(
+            sites["P"],
+            "CREATE TABLE slots (port text PRIMARY KEY, sold integer) WITH (tidemark.owner_column = port); INSERT INTO slots VALUES ('G', 0)",
+        )
         patiently(sites["P"], SELL), must(folder, "backup", f"{tmp}/with")
         must(folder, "fault", "kill", "P"), must(folder, "backup", f"{tmp}/without", "--without", "P")
     seen = {}

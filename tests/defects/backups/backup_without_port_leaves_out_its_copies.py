@@ -30,7 +30,11 @@ def back_up(name, *without):
 with tempfile.TemporaryDirectory() as tmp:
     with cluster(CLUSTER) as (folder, sites):
         for table in TABLES:
-            patiently(sites["B"], f"CREATE TABLE {table} (port text PRIMARY KEY, n int); INSERT INTO {table} VALUES ('B', 1)", 60)
+            patiently(
+                sites["B"],
+                f"CREATE TABLE {table} (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port); INSERT INTO {table} VALUES ('B', 1)",
+                60,
+            )
         await_copy("A", "seats", 1), await_copy("C", "seats", 1)
         seen = [back_up("running", "B")]
         must(folder, "fault", "partition", "B", "A", "--no-detours")

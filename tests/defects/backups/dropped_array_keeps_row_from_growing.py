@@ -9,7 +9,7 @@ ARRAY = "array_fill(true, ARRAY[1300000])"
 
 with cluster("[sites]\nA = 1\n", "--memory", "2048") as (folder, sites):
     a = connect(sites["A"])
-    sql(a, "SET statement_timeout = '120s'; CREATE TABLE flags (port text PRIMARY KEY, a bool[], b bool[], c bool[], d bool[])")
+    sql(a, "SET statement_timeout = '120s'; CREATE TABLE flags (port text PRIMARY KEY, a bool[], b bool[], c bool[], d bool[]) WITH (tidemark.owner_column = port)")
     sql(a, f"INSERT INTO flags VALUES ('A', {ARRAY}, {ARRAY})")
     sql(a, "ALTER TABLE flags DROP a")
     told = [attempt(a, f"UPDATE flags SET {column} = {ARRAY}") for column in "cd"]

@@ -17,7 +17,9 @@ CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 30 }\nB.C 
 with tempfile.TemporaryDirectory() as tmp:
     with cluster(CLUSTER) as (folder, sites):
         patiently(
-            sites["B"], "CREATE TABLE pool (port text PRIMARY KEY, free int); CREATE TABLE bookings (port text PRIMARY KEY)", 60
+            sites["B"],
+            "CREATE TABLE pool (port text PRIMARY KEY, free int) WITH (tidemark.owner_column = port); CREATE TABLE bookings (port text PRIMARY KEY) WITH (tidemark.owner_column = port)",
+            60,
         )
         patiently(sites["B"], "INSERT INTO pool VALUES ('G', 1); INSERT INTO bookings VALUES ('B')", 60)
         becomes(lambda: patiently(sites["A"], "SELECT free FROM pool WHERE port = 'G'") == [(1,)], 60) or not_staged("no pool")

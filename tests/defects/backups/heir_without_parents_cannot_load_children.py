@@ -18,7 +18,7 @@ def outcome(has_parent):
         a = connect(sites["A"])
         sql(
             a,
-            f"CREATE TABLE ships (port text PRIMARY KEY); CREATE TABLE calls (port text PRIMARY KEY, ship text); {KEY * has_parent}",
+            f"CREATE TABLE ships (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE calls (port text PRIMARY KEY, ship text) WITH (tidemark.owner_column = port); {KEY * has_parent}",
         )
         sql(a, "INSERT INTO ships VALUES ('A')")
         becomes(lambda: patiently(sites["C"], "INSERT INTO calls VALUES ('C', 'A')") == 1, 60) or not_staged("there is no child")

@@ -23,7 +23,7 @@ def toml(sites, url):
 
 
 with store() as (_, url), cluster(toml("ABC", url), "--memory", "256") as (folder, sites):
-    patiently(sites["A"], "CREATE TABLE sales (port text PRIMARY KEY)"), time.sleep(1)
+    patiently(sites["A"], "CREATE TABLE sales (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"), time.sleep(1)
     patiently(sites["B"], "INSERT INTO sales VALUES ('B')") == 1 or not_staged("no sale")
     (file := Path(folder, "next.toml")).write_text(toml("ABCE", url))
     must(folder, "fault", "slow", "B", "300")

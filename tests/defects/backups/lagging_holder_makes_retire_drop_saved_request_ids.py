@@ -22,7 +22,10 @@ BOOK = "SET tidemark.request_id = 'r%d'; INSERT INTO bookings VALUES ('C', gen_r
 def bookings_after_repeats(is_b_down):
     with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
         c = connect(sites["C"])
-        sql(c, "CREATE TABLE bookings (port text, id uuid, PRIMARY KEY (port, id)); CREATE TABLE rates (port text PRIMARY KEY)")
+        sql(
+            c,
+            "CREATE TABLE bookings (port text, id uuid, PRIMARY KEY (port, id)); CREATE TABLE rates (port text PRIMARY KEY) WITH (tidemark.owner_column = port)",
+        )
         await_saved(url, c)
         if is_b_down:
             tidemark(folder, "fault", "kill", "B-1").check_returncode()

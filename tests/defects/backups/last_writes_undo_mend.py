@@ -12,7 +12,7 @@ from defaults import attempt, cluster, connect, not_staged, sql, verdict
 
 CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 100 }\nB.C = 10
 [report_copies.seats]\nB = ["A"]\n[report_copies.notes]\nB = ["C"]\n[backup]\nto = "%s"\n"""
-TABLES = "CREATE TABLE seats (port text, n integer, who text, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY)"
+TABLES = "CREATE TABLE seats (port text, n integer, who text, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"
 SEATS = "SELECT n, who FROM seats WHERE port = 'B' ORDER BY n"
 NOTES = "SELECT port FROM notes WHERE port = 'B'"
 LAST_WRITES = [

@@ -16,7 +16,7 @@ from defaults import attempt, cluster, connect, verdict
 
 CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 150, C = 150 }\nB.C = 150\n[backup]\nto = "%s"
 [settings]\nlanes = "on"\nlate_tables = ["bookings"]\n[copies.bookings]\nB = ["A"]\n[copies.plans]\nA = ["B"]\n"""
-TABLES = "CREATE TABLE bookings (port text, id int, PRIMARY KEY (port, id)); CREATE TABLE plans (port text PRIMARY KEY)"
+TABLES = "CREATE TABLE bookings (port text, id int, PRIMARY KEY (port, id)); CREATE TABLE plans (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"
 BOOK = "SET tidemark.request_id = '{0}'; INSERT INTO bookings VALUES ('B', {0})"
 
 with (

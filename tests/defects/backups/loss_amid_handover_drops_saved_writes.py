@@ -19,7 +19,7 @@ SITES = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 150, C = 150 }\nB.C = 
 BUYER = "SET tidemark.max_lag = 0; SELECT buyer FROM slots WHERE port = 'B'"
 
 with store() as (_, url), cluster(SITES % url + 'B = ["A"]\n', "--memory", "256") as (folder, sites):
-    sql(b := connect(sites["B"]), "CREATE TABLE slots (port text PRIMARY KEY, buyer text)")
+    sql(b := connect(sites["B"]), "CREATE TABLE slots (port text PRIMARY KEY, buyer text) WITH (tidemark.owner_column = port)")
     sql(b, "INSERT INTO slots VALUES ('B')"), patiently(sites["A"], BUYER)
     (file := Path(folder, "next.toml")).write_text(SITES % url + 'B = ["A"]\nC = ["A"]\n' * ("control" in sys.argv))
     must(folder, "fault", "slow", "C", "300")

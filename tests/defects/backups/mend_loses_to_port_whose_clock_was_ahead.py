@@ -14,7 +14,7 @@ from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 100 }\nB.C = 10
 [report_copies.seats]\nB = ["A"]\n[report_copies.notes]\nB = ["C"]\n[backup]\nto = "%s"\n"""
-TABLES = """CREATE TABLE seats (port text, n integer, who text, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY);
+TABLES = """CREATE TABLE seats (port text, n integer, who text, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port);
 INSERT INTO seats VALUES ('B', 1, 'free'), ('B', 2, 'free')"""
 SEATS = "SELECT who FROM seats WHERE port = 'B' ORDER BY n"
 MEND = "SET tidemark.use_unaccepted_rows = on; UPDATE seats SET who = 'mended' WHERE port = 'B' AND n = 1"

@@ -20,7 +20,7 @@ def add_row(backup, image_bytes=25_000_000, elements=900_000):
 
 with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memory", "2048") as (new_folder, new_sites):
     arrays, backup = ", ".join(f"{name} bigint[]" for name in "abcd"), f"{folder}-backup"
-    made = attempt(connect(sites["A"]), f"SET statement_timeout = '120s'; CREATE TABLE scans (port text PRIMARY KEY, front bytea, back bytea, {arrays})")
+    made = attempt(connect(sites["A"]), f"SET statement_timeout = '120s'; CREATE TABLE scans (port text PRIMARY KEY, front bytea, back bytea, {arrays}) WITH (tidemark.owner_column = port)")
     if made != -1 or tidemark(folder, "backup", backup).returncode:
         failed("the table or the backup failed")
     add_row(backup)

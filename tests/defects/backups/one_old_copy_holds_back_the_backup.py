@@ -8,7 +8,9 @@ from common import cluster, connect, seconds_until_write, sql, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB.C = 10
 [copies.copied]\nC = ['A']\n[report_copies.reported]\nC = ['B']\n[backup]\nevery = '200ms'\n"""
-TABLES = "; ".join(f"CREATE TABLE {name} (o text PRIMARY KEY)" for name in ("copied", "reported", "plain"))
+TABLES = "; ".join(
+    f"CREATE TABLE {name} (o text PRIMARY KEY) WITH (tidemark.owner_column = o)" for name in ("copied", "reported", "plain")
+)
 
 with tempfile.TemporaryDirectory() as store, cluster(f"{TOML}to = '{(url := f'file://{store}')}'\n") as (folder, sites):
     a, c = connect(sites["A"]), connect(sites["C"])

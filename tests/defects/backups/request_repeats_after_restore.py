@@ -11,7 +11,7 @@ PAY = "SET tidemark.request_id = 'desk-17'; UPDATE accounts SET paid = paid + 1"
 
 with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memory", "128") as (new_folder, new_sites):
     old, new = connect(sites["A"]), connect(new_sites["A"])
-    sql(old, "CREATE TABLE accounts (port text PRIMARY KEY, paid integer); INSERT INTO accounts VALUES ('A', 0)")
+    sql(old, "CREATE TABLE accounts (port text PRIMARY KEY, paid integer) WITH (tidemark.owner_column = port); INSERT INTO accounts VALUES ('A', 0)")
     sql(old, PAY), sql(old, PAY)
     tidemark(folder, "backup", f"{folder}-backup", check=True)
     tidemark(new_folder, "restore", f"{folder}-backup", check=True)

@@ -22,7 +22,11 @@ def sell_and_save(site, name, *options):
 
 with store() as (path, url):
     with cluster(CLUSTER % url) as (folder, sites):
-        patiently(sites["P"], "CREATE TABLE slots (port text PRIMARY KEY, sold integer); INSERT INTO slots VALUES ('G', 0)", 60)
+        patiently(
+            sites["P"],
+            "CREATE TABLE slots (port text PRIMARY KEY, sold integer) WITH (tidemark.owner_column = port); INSERT INTO slots VALUES ('G', 0)",
+            60,
+        )
         sell_and_save("P", "saved")
         with store_down_for(path, "P"):
             patiently(sites["P"], SELL.format("unsaved"), 60)

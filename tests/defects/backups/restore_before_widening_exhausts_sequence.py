@@ -26,7 +26,7 @@ with store() as (_, url):
         for table, value in JUMPS.items():
             sql(a, f"ALTER SEQUENCE {table}_id_seq AS bigint"), sql(a, f"ALTER TABLE {table} ALTER id TYPE bigint")
             sql(a, f"SELECT setval('{table}_id_seq', {value})"), book(sites, table)
-        sql(a, "CREATE TABLE last (port text PRIMARY KEY)"), await_saved(url, a)
+        sql(a, "CREATE TABLE last (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"), await_saved(url, a)
     with restored(url, "--until", early) as (done, _, sites):
         sites or not_staged(said(done))
         control, wide = (book(sites, table) for table in JUMPS)

@@ -21,7 +21,10 @@ def peak_megabytes():
 
 with store() as (path, url):
     with cluster(f'[sites]\nA = 1\n[backup]\nto = "{url}"\n') as (_, sites):
-        sql(a := connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, pad text); INSERT INTO t VALUES ('A', '')")
+        sql(
+            a := connect(sites["A"]),
+            "CREATE TABLE t (port text PRIMARY KEY, pad text) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', '')",
+        )
         await_saved(url, a)
         before = peak_megabytes()
         with store_down_for(path, "A"):

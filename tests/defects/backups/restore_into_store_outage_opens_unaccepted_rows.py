@@ -24,7 +24,7 @@ def fault(is_store_down):
         b, monday = connect(sites["B"]), f"{folder}/../monday"
         sql(
             b,
-            "CREATE TABLE slots (port text PRIMARY KEY, free integer); CREATE TABLE bookings (port text, n integer, PRIMARY KEY (port, n))",
+            "CREATE TABLE slots (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port); CREATE TABLE bookings (port text, n integer, PRIMARY KEY (port, n))",
         )
         sql(b, "INSERT INTO slots VALUES ('B', 1)")
         tidemark(folder, "backup", monday).check_returncode()

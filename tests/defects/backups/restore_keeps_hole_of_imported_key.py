@@ -15,7 +15,7 @@ PARENTS = ("customer", "ship")
 
 with cluster(CLUSTER) as (folder, sites), cluster(CLUSTER) as (new_folder, new_sites):
     a = connect(sites["A"])
-    sql(a, "CREATE TABLE bookings (port text PRIMARY KEY, customer int, ship int)")
+    sql(a, "CREATE TABLE bookings (port text PRIMARY KEY, customer int, ship int) WITH (tidemark.owner_column = port)")
     patiently(sites["B"], "INSERT INTO bookings VALUES ('B', 1, NULL)")
     for parent in PARENTS:
         sql(a, f"CREATE TABLE {parent} (id int PRIMARY KEY); INSERT INTO {parent} VALUES (1)")

@@ -19,7 +19,10 @@ CLUSTER = """[sites]\nA = 1\nB = 1\n[links]\nA.B = 10\n[copies.t]\nA = ["B"]
 
 with store() as (path, url):
     with cluster(CLUSTER % url) as (folder, sites):
-        sql(b := connect(sites["B"]), "CREATE TABLE t (port text PRIMARY KEY, n integer); INSERT INTO t VALUES ('B', 1)")
+        sql(
+            b := connect(sites["B"]),
+            "CREATE TABLE t (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('B', 1)",
+        )
         must(folder, "fault", "pause", "A")
         moment, segments = time.time(), len(glob.glob(f"{path}/*/B/*/log/*"))
         becomes(

@@ -18,9 +18,13 @@ CLUSTER = """[sites]\nA = 1\nB = 1\n[links]\nA.B = 900\n[copies.t]\nA = ["B"]
 
 with store() as (_, url):
     with cluster(CLUSTER % url) as (_, sites):
-        patiently(sites["B"], "CREATE TABLE t (port text PRIMARY KEY); INSERT INTO t VALUES ('B')", 60)
+        patiently(
+            sites["B"],
+            "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('B')",
+            60,
+        )
         b = connect(sites["B"])
-        patiently(sites["A"], "CREATE TABLE own (port text PRIMARY KEY)", 60)
+        patiently(sites["A"], "CREATE TABLE own (port text PRIMARY KEY) WITH (tidemark.owner_column = port)", 60)
         sql(a := connect(sites["A"]), "INSERT INTO own VALUES ('A')")
         moment = time.time()
         # A node reads the wall clock before it takes requests. This one commits nothing, and ends a turn that read it before the moment.

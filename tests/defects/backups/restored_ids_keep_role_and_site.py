@@ -45,7 +45,7 @@ def pay_all(sites, roles):
 with cluster(TOML, "--memory", "256") as (folder, sites), cluster(TOML, "--memory", "256") as (new_folder, new_sites):
     old, wrong = connect(sites["A"]), []
     users = "".join(f"""CREATE USER "{role}" PASSWORD 'p' IN ROLE tidemark_writer;""" for role in ROLES)
-    insist(old, f"SET tidemark.request_id = 'schema'; CREATE TABLE accounts (port text PRIMARY KEY, paid integer); {users}")
+    insist(old, f"SET tidemark.request_id = 'schema'; CREATE TABLE accounts (port text PRIMARY KEY, paid integer) WITH (tidemark.owner_column = port); {users}")
     for port in "AB":
         insist(connect(sites[port]), f"SET tidemark.request_id = 'open'; INSERT INTO accounts VALUES ('{port}', 0)")
     first = pay_all(sites, [*ROLES, None])

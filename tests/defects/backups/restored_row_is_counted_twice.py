@@ -20,7 +20,7 @@ def add_row(backup):
 
 with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memory", "2048") as (new_folder, new_sites):
     arrays, backup = ", ".join(f"{name} bool[]" for name in "abcdef"), f"{folder}-backup"
-    made = attempt(connect(sites["A"]), f"SET statement_timeout = '120s'; CREATE TABLE flags (port text PRIMARY KEY, {arrays})")
+    made = attempt(connect(sites["A"]), f"SET statement_timeout = '120s'; CREATE TABLE flags (port text PRIMARY KEY, {arrays}) WITH (tidemark.owner_column = port)")
     if made != -1 or tidemark(folder, "backup", backup).returncode:
         failed("the table or the backup failed")
     add_row(backup)

@@ -34,7 +34,10 @@ with tempfile.TemporaryDirectory() as store, tempfile.NamedTemporaryFile("w") as
         sites,
     ):
         b = connect(sites["B"])
-        sql(b, "CREATE TABLE cards (port text PRIMARY KEY, number text)"), sql(b, f"INSERT INTO cards VALUES ('B', '{MARK}')")
+        (
+            sql(b, "CREATE TABLE cards (port text PRIMARY KEY, number text) WITH (tidemark.owner_column = port)"),
+            sql(b, f"INSERT INTO cards VALUES ('B', '{MARK}')"),
+        )
         saved_position(b, url, "--key-file", key.name)
         if files_with_mark(f"{store}/**"):
             not_staged("the backup itself is not encrypted")

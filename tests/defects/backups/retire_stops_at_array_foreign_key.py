@@ -18,7 +18,7 @@ with cluster("[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 5 }\nB.C =
     sql(
         b := connect(sites["B"]),
         f"""CREATE TABLE bays (port text, at {TYPE}, PRIMARY KEY (port, at));
-        CREATE TABLE boxes (port text PRIMARY KEY, at {TYPE}, FOREIGN KEY (port, at) REFERENCES bays)""",
+        CREATE TABLE boxes (port text PRIMARY KEY, at {TYPE}, FOREIGN KEY (port, at) REFERENCES bays) WITH (tidemark.owner_column = port)""",
     )
     sql(b, "INSERT INTO bays VALUES ('B', '{1,2}'); INSERT INTO boxes VALUES ('B', '{1,2}')")
     must(folder, "backup", saved := f"{folder}/../saved"), must(folder, "fault", "kill", "B")

@@ -47,7 +47,10 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
                 if (got := patiently((new or failed(said(done)))["H"], "SELECT sold FROM slots WHERE port = 'P'")) != sold:
                     yield f"{got} for {sold}"
 
-    patiently(sites["P"], "CREATE TABLE slots (port text PRIMARY KEY, sold integer); INSERT INTO slots VALUES ('P', 0)")
+    patiently(
+        sites["P"],
+        "CREATE TABLE slots (port text PRIMARY KEY, sold integer) WITH (tidemark.owner_column = port); INSERT INTO slots VALUES ('P', 0)",
+    )
     sql(heir := connect(sites["H"]), "INSERT INTO slots VALUES ('H', 0)"), await_saved(url, heir)
     command = open(f"/proc/{sites['P']['nodes'][0]['pid']}/cmdline").read().split("\0")[:-1]
     file = open(f"{folder}/resolved-cluster.toml").read()

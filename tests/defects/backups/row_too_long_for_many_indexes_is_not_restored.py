@@ -11,7 +11,7 @@ TOML = "[sites]\nA = 1\n"
 with cluster(TOML, "--memory", "2048") as (folder, sites), cluster(TOML, "--memory", "2048") as (new_folder, new_sites):
     a, backup = connect(sites["A"]), f"{folder}-backup"
     sql(a, "SET statement_timeout = '120s'")
-    made = attempt(a, """CREATE TABLE flags (port text PRIMARY KEY, a bool[], b bool[]);
+    made = attempt(a, """CREATE TABLE flags (port text PRIMARY KEY, a bool[], b bool[]) WITH (tidemark.owner_column = port);
                          INSERT INTO flags SELECT 'A', it, it FROM (SELECT ('{t' || repeat(',t', 999999) || '}')::bool[] AS it) made""")
     indexed = {attempt(a, "CREATE INDEX CONCURRENTLY ON flags (a, b)") for _ in range(5)}
     if (made, indexed) != (1, {-1}) or tidemark(folder, "backup", backup).returncode:

@@ -14,7 +14,7 @@ from defaults import not_staged, verdict
 PAY = "SET tidemark.request_id = '{0}'; INSERT INTO dues VALUES ('{0}') RETURNING port"
 
 with cluster_in_format_10() as (folder, sites):
-    patiently(sites["A"], "CREATE TABLE dues (port text PRIMARY KEY)", 60)
+    patiently(sites["A"], "CREATE TABLE dues (port text PRIMARY KEY) WITH (tidemark.owner_column = port)", 60)
     for site in "BC":
         patiently(sites[site], f"SET tidemark.max_lag = 0; SELECT FROM dues WHERE port = '{site}'", 60)
         patiently(sites[site], PAY.format(site), 60) == [(site,)] or not_staged("there is no payment")

@@ -17,7 +17,10 @@ faults = []
 
 with store() as (path, url):
     with cluster(CLUSTER % url) as (folder, sites):
-        sql(a := connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY); INSERT INTO t VALUES ('A')")
+        sql(
+            a := connect(sites["A"]),
+            "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A')",
+        )
         whole = await_saved(url, a)
         open(staged := glob.glob(f"{path}/*/A/*/log/*[0-9a-f][0-9a-f]")[0] + "#9", "x").close(), os.utime(staged, (0, 0))
         becomes(lambda: not os.path.exists(staged), 60) or faults.append("a half-written object stays")

@@ -19,7 +19,7 @@ CLUSTER = f"""[sites]\nA = 1\nB = 1\nC = 1\nD = 1\nE = 1\n[links]\n{LINKS}[group
 SEATS = "SELECT who FROM seats WHERE port = 'G'"
 
 with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
-    patiently(sites["D"], "CREATE TABLE seats (port text PRIMARY KEY, who text)", 60)
+    patiently(sites["D"], "CREATE TABLE seats (port text PRIMARY KEY, who text) WITH (tidemark.owner_column = port)", 60)
     becomes(lambda: patiently(sites["C"], "INSERT INTO seats VALUES ('G', 'free')") == 1, 60)
     becomes(lambda: patiently(sites["A"], SEATS) == [("free",)], 60) or not_staged("A has no copy")
     must(folder, "fault", "partition", "B,C", "A,D,E")

@@ -36,7 +36,11 @@ def write(site):
 
 with store() as (_, url):
     with cluster(CLUSTER % url) as (_, sites):
-        patiently(sites["A"], "CREATE TABLE t (port text PRIMARY KEY, n int); CREATE TABLE old (port text PRIMARY KEY)", 60)
+        patiently(
+            sites["A"],
+            "CREATE TABLE t (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port); CREATE TABLE old (port text PRIMARY KEY) WITH (tidemark.owner_column = port)",
+            60,
+        )
         for site in "AB":
             patiently(sites[site], f"INSERT INTO t VALUES ('{site}', 0)", 60) == 1 or not_staged(f"{site} has no row")
         list(ThreadPoolExecutor().map(write, "AB"))

@@ -12,7 +12,10 @@ from defaults import cluster, connect, failed, sql, verdict
 
 with store() as (_, url):
     with cluster(f'[sites]\nA = 1\n[backup]\nto = "{url}"\n') as (_, sites):
-        sql(a := connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, n integer); INSERT INTO t VALUES ('A', 0)")
+        sql(
+            a := connect(sites["A"]),
+            "CREATE TABLE t (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', 0)",
+        )
         await_saved(url, a)
     versions = []
     for n in (1, 2):

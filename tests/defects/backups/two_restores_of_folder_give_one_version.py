@@ -14,7 +14,10 @@ from defaults import cluster, connect, sql, verdict
 ONE = "[sites]\nA = 1\n"
 with tempfile.TemporaryDirectory() as tmp:
     with cluster(ONE) as (folder, sites):
-        sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, n integer); INSERT INTO t VALUES ('A', 0)")
+        sql(
+            connect(sites["A"]),
+            "CREATE TABLE t (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', 0)",
+        )
         must(folder, "backup", f"{tmp}/saved")
     versions = []
     for n in (1, 2):

@@ -23,7 +23,10 @@ with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     name = status(folder, "A")["leader"]
     a, apart = (next(n for n in sites["A"]["nodes"] if (n["name"] == name) == leads) for leads in (True, False))
     a, reader = connect_node(sites["A"], a), connect_node(sites["A"], apart)
-    sql(a, "CREATE TABLE tides (port text PRIMARY KEY); CREATE TABLE berths (port text PRIMARY KEY, plan int)")
+    sql(
+        a,
+        "CREATE TABLE tides (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE berths (port text PRIMARY KEY, plan int) WITH (tidemark.owner_column = port)",
+    )
     sql(a, "INSERT INTO berths VALUES ('A', 0)")
     tidemark(folder, "fault", "kill", sites["C"]["nodes"][0]["name"], check=True)
     is_unwarned = any(replan(plan) == ([], True) for plan in range(1, 20))

@@ -39,7 +39,7 @@ with tempfile.TemporaryDirectory() as tmp:
     os.environ["LD_PRELOAD"] = f"{tmp}/ahead.so"
     with cluster(CLUSTER, "--memory", "256") as (folder, sites):
         a, b, missed = connect(sites["A"]), connect(sites["B"]), 0
-        patiently(sites["A"], "CREATE TABLE sailings (port text PRIMARY KEY, free integer)")
+        patiently(sites["A"], "CREATE TABLE sailings (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port)")
         for port in "AB":
             patiently(sites[port], f"INSERT INTO sailings VALUES ('{port}', 9999)")
         sellers = [connect(sites["A"]) for _ in range(20)]

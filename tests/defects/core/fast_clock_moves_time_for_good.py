@@ -25,7 +25,10 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_sites = ['A']\n") as cluster:
     cluster.start()
-    cluster.run("A", "CREATE TABLE own (port text PRIMARY KEY); CREATE TABLE notes (port text PRIMARY KEY)")
+    cluster.run(
+        "A",
+        "CREATE TABLE own (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port)",
+    )
     cluster.kill("A")
     cluster.kill("B")
     fast = {"LD_PRELOAD": f"{cluster.tmp}/fast.so", "RUST_LOG": "error"}

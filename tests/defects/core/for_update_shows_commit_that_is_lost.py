@@ -17,7 +17,10 @@ from defaults import attempt, cluster, connect_node, leader, not_staged, sql, ve
 
 with cluster("[sites]\nA = 3\n") as (folder, sites):
     site, shown = sites["A"], {"plain": [0], "ROLLBACK": [0], "COMMIT": [0]}
-    patiently(site, "CREATE TABLE t (port text PRIMARY KEY, n integer)"), patiently(site, "INSERT INTO t VALUES ('A', 0)")
+    (
+        patiently(site, "CREATE TABLE t (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port)"),
+        patiently(site, "INSERT INTO t VALUES ('A', 0)"),
+    )
     first, end = leader(folder, "A", site["nodes"]), time.monotonic() + 4
 
     def work(kind, connection):

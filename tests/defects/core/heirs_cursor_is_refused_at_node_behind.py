@@ -18,7 +18,11 @@ with cluster('[sites]\nA = 3\nB = 1\n[links]\nA = { B = 10 }\n[standby]\nB = "A"
     leading = leader(folder, "A", nodes)
     follower = next(it for it in reversed(nodes) if it != leading)
     ahead, behind = connect_node(sites["A"], leading), connect_node(sites["A"], follower)
-    patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY); INSERT INTO slots VALUES ('B')", 60)
+    patiently(
+        sites["B"],
+        "CREATE TABLE slots (port text PRIMARY KEY) WITH (tidemark.owner_column = port); INSERT INTO slots VALUES ('B')",
+        60,
+    )
     has_row = becomes(lambda: attempt(behind, "SELECT port FROM slots WHERE port = 'B'") == [("B",)], 60)
     has_row or not_staged("the follower lacks the row")
     [(old,)] = sql(behind, CURSOR)

@@ -33,7 +33,8 @@ def add_under_lock(site):
 with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n[copies.rates]\nB = ["A"]\n') as (folder, sites):
     a = sites["A"]
     patiently(
-        a, "CREATE TABLE rates (port text PRIMARY KEY, rate int); CREATE TABLE accounts (port text PRIMARY KEY, balance int)"
+        a,
+        "CREATE TABLE rates (port text PRIMARY KEY, rate int) WITH (tidemark.owner_column = port); CREATE TABLE accounts (port text PRIMARY KEY, balance int) WITH (tidemark.owner_column = port)",
     )
     patiently(a, "INSERT INTO accounts VALUES ('A', 0)"), patiently(sites["B"], "INSERT INTO rates VALUES ('B', 1)")
     (control := add_under_lock(a)) == (3, 3) or not_staged(f"the control got {control}")

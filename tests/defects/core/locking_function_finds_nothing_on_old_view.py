@@ -21,7 +21,7 @@ BOOK = """CREATE FUNCTION {}(me text) RETURNS int LANGUAGE plpgsql AS $$ DECLARE
   SELECT free INTO room FROM sailings WHERE port = me {};
   IF room = 0 OR NOT (SELECT open FROM berths WHERE port = 'A') THEN RETURN 0; END IF;
   UPDATE sailings SET free = room - 1 WHERE port = me; RETURN 1; END $$;"""
-TABLES = "CREATE TABLE berths (port text PRIMARY KEY, open bool); CREATE TABLE sailings (port text PRIMARY KEY, free int);"
+TABLES = "CREATE TABLE berths (port text PRIMARY KEY, open bool) WITH (tidemark.owner_column = port); CREATE TABLE sailings (port text PRIMARY KEY, free int) WITH (tidemark.owner_column = port);"
 
 with cluster('[sites]\nA = 3\nB = 1\n[links]\nA = { B = 20 }\n[copies.berths]\nA = ["B"]\n', "--memory", "256") as (
     folder,

@@ -30,7 +30,10 @@ def median_ms():
 
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     a, b = connect(sites["A"]), connect(sites["B"])
-    sql(a, "CREATE TABLE tides (port text PRIMARY KEY); CREATE TABLE sailings (port text PRIMARY KEY, free integer)")
+    sql(
+        a,
+        "CREATE TABLE tides (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE sailings (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port)",
+    )
     for port in "AB":
         patiently(sites[port], f"INSERT INTO sailings VALUES ('{port}', 9999)")
     sellers = [connect(sites["A"]) for _ in range(20)]

@@ -30,7 +30,7 @@ def waits(copies):
     with cluster(CLUSTER + copies, "--memory", "256") as (folder, sites):
         sql(
             connect(sites["A"]),
-            "CREATE TABLE tides (port text PRIMARY KEY); CREATE TABLE sailings (port text, v integer, free integer, PRIMARY KEY (port, v))",
+            "CREATE TABLE tides (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE sailings (port text, v integer, free integer, PRIMARY KEY (port, v))",
         )
         [patiently(sites[p], f"INSERT INTO sailings VALUES ('{p}', 0, 9999)") for p in "AB"]
         list(ThreadPoolExecutor(20).map(lambda c: [sql(c, SELL) for _ in range(20)], [connect(sites["A"]) for _ in range(20)]))

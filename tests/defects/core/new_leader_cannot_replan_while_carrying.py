@@ -27,7 +27,7 @@ def comes_true(condition, seconds):
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     a, b, nodes = connect(sites["A"]), connect(sites["B"]), sites["B"]["nodes"]
     for table in ("berths", "sailings"):
-        sql(b, f"CREATE TABLE {table} (port text PRIMARY KEY, n integer)")
+        sql(b, f"CREATE TABLE {table} (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port)")
         sql(b, f"INSERT INTO {table} VALUES ('B', 0)")
     sql(a, "INSERT INTO sailings VALUES ('A', 0)")
     for _ in range(30):

@@ -19,7 +19,7 @@ with cluster(CLUSTER, "--memory", "256") as (folder, sites), ThreadPoolExecutor(
     name = status(folder, "A")["leader"]
     leading, other = (next(n for n in sites["A"]["nodes"] if (n["name"] == name) == leads) for leads in (True, False))
     a, reader = connect_node(sites["A"], other), connect_node(sites["A"], other)
-    sql(a, "CREATE TABLE berths (port text PRIMARY KEY)")
+    sql(a, "CREATE TABLE berths (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     a.notices.clear()
     write = pool.submit(sql, a, "INSERT INTO berths VALUES ('A')")
     while not write.done() and not sql(reader, "SELECT * FROM berths WHERE port = 'A'"):

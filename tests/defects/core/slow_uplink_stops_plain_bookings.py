@@ -25,7 +25,7 @@ def book(connection):
 
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     b, seen = connect(sites["B"]), {}
-    patiently(sites["A"], "CREATE TABLE sailings (port text PRIMARY KEY, free integer)")
+    patiently(sites["A"], "CREATE TABLE sailings (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port)")
     for port in "AB":
         patiently(sites[port], f"INSERT INTO sailings VALUES ('{port}', 9999)")
     list(ThreadPoolExecutor(20).map(lambda it: [attempt(it, SELL) for _ in range(10)], [connect(sites["A"]) for _ in range(20)]))

@@ -12,7 +12,7 @@ from defaults import attempt, cluster, connect, sql, tidemark, verdict
 
 with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n[copies.berths]\nA = ["B"]\n') as (folder, sites):
     a, took = connect(sites["A"]), []
-    sql(a, "CREATE TABLE berths (port text PRIMARY KEY, plan integer)")
+    sql(a, "CREATE TABLE berths (port text PRIMARY KEY, plan integer) WITH (tidemark.owner_column = port)")
     sql(a, "INSERT INTO berths VALUES ('A', 0)")
     sql(a, "SET statement_timeout = 100")
     for _ in range(3):

@@ -27,7 +27,9 @@ with Deployed(BIN, CLUSTER) as it:
         if time.monotonic() > deadline:
             not_staged(f"A does not wait for B: {said}")
     it.stop("A-1"), shutil.copytree(disk, image), it.start("A-1"), it.install("B-1")
-    it.ask("B", "CREATE TABLE IF NOT EXISTS slots (port text PRIMARY KEY, buyer text)", limit=90)
+    it.ask(
+        "B", "CREATE TABLE IF NOT EXISTS slots (port text PRIMARY KEY, buyer text) WITH (tidemark.owner_column = port)", limit=90
+    )
     it.ask("A", SELL.format("first"), limit=60)
     if it.ask("B", READ, limit=60) != [("first",)]:
         not_staged("the sale has not reached the holder")

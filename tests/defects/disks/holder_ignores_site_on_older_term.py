@@ -21,7 +21,7 @@ SELL = "UPDATE slots SET buyer = '{}' WHERE port = 'A' AND buyer IS NULL"
 with cluster(CLUSTER, "--memory", "128") as (folder, sites):
     node, log = sites["A"]["nodes"][0], Path(folder) / "old.log"
     command = Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1]
-    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, buyer text)", 90)
+    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, buyer text) WITH (tidemark.owner_column = port)", 90)
     patiently(sites["A"], "INSERT INTO slots VALUES ('A')", 60)
     fault(folder, "kill", "A"), shutil.copytree(node["data_dir"], f"{folder}/old"), fault(folder, "start", "A")
     patiently(sites["A"], BUYER, 60), fault(folder, "kill", "A"), fault(folder, "start", "A")

@@ -45,7 +45,7 @@ def finds_difference():
 
 with cluster("[sites]\nA = 3\n", "--memory", "256") as (folder, sites):
     site, reports = sites["A"], []
-    patiently(site, "CREATE TABLE notes (owner text PRIMARY KEY, body text)")
+    patiently(site, "CREATE TABLE notes (owner text PRIMARY KEY, body text) WITH (tidemark.owner_column = owner)")
     patiently(site, "INSERT INTO notes VALUES ('A', 'the right value')")
     [read(node) for node in site["nodes"]]
     time.sleep(1)

@@ -15,7 +15,7 @@ INSERT = "INSERT INTO slots VALUES ('A', -1)"
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA.B = 150\n", "--memory", "128") as (folder, sites):
     a, b, disk = sites["A"], sites["B"], sites["A"]["nodes"][0]["data_dir"]
-    patiently(b, "CREATE TABLE slots (port text PRIMARY KEY, free integer)", 90)
+    patiently(b, "CREATE TABLE slots (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port)", 90)
     fault(folder, "kill", "A"), shutil.copytree(disk, f"{folder}/old"), fault(folder, "start", "A")
     patiently(b, "ALTER TABLE slots ADD CONSTRAINT has_room CHECK (free >= 0) NOT VALID", 90)
     if (answer := patiently(a, INSERT, 90)) != "23514":

@@ -19,7 +19,13 @@ from defaults import cluster, not_staged, tidemark, verdict
 CLUSTER = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 5 }\nB.C = 5\n"
 with cluster(CLUSTER) as (folder, sites):
     disk = sites["A"]["nodes"][0]["data_dir"]
-    patiently(sites["B"], "CREATE TABLE notes (port text PRIMARY KEY); INSERT INTO notes VALUES ('B')"), time.sleep(1)
+    (
+        patiently(
+            sites["B"],
+            "CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port); INSERT INTO notes VALUES ('B')",
+        ),
+        time.sleep(1),
+    )
     must(folder, "fault", "kill", "A"), shutil.copytree(disk, f"{folder}/old"), must(folder, "fault", "start", "A")
     patiently(sites["A"], "SELECT 1"), apply(folder, CLUSTER + '[copies.notes]\nB = ["A"]\n').check_returncode()
     must(folder, "fault", "kill", "A,B")

@@ -25,7 +25,7 @@ with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
     a, disk = sites["A"], sites["A"]["nodes"][0]["data_dir"]
     sql(
         b := connect(sites["B"]),
-        "CREATE TABLE slots (port text, n int, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY)",
+        "CREATE TABLE slots (port text, n int, PRIMARY KEY (port, n)); CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port)",
     )
     sql(b, "INSERT INTO slots VALUES ('B', 0), ('B', 1)")
     patiently(a, ROWS) == [(0,), (1,)] or not_staged("A lacks the rows")

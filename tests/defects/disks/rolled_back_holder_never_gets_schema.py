@@ -24,7 +24,7 @@ with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     patiently(sites["A"], READ, 90)
     fault(folder, "kill", "A"), shutil.copytree(disk, f"{folder}/old"), fault(folder, "start", "A")
     if "control" not in sys.argv:
-        patiently(sites["B"], "CREATE TABLE notes (port text PRIMARY KEY)", 90)
+        patiently(sites["B"], "CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port)", 90)
     patiently(sites["B"], "INSERT INTO slots VALUES ('B', 2) ON CONFLICT DO NOTHING", 90)
     if patiently(sites["A"], READ, 90) != [(1,), (2,)]:
         not_staged("A has not got the row")

@@ -15,7 +15,10 @@ from defaults import cluster, connect, sql, tidemark, verdict
 
 with store() as (_, url), cluster(f'[sites]\nA = 1\n[backup]\nto = "{url}"\n', "--memory", "256") as (folder, sites):
     disk = sites["A"]["nodes"][0]["data_dir"]
-    sql(a := connect(sites["A"]), "CREATE TABLE sales (port text PRIMARY KEY)"), await_saved(url, a)
+    (
+        sql(a := connect(sites["A"]), "CREATE TABLE sales (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"),
+        await_saved(url, a),
+    )
     must(folder, "fault", "kill", "A"), shutil.copytree(disk, f"{folder}/old"), must(folder, "fault", "start", "A")
     patiently(sites["A"], "SELECT 1"), time.sleep(3), sql(a := connect(sites["A"]), "TABLE sales"), await_saved(url, a)
     must(folder, "fault", "kill", "A"), shutil.rmtree(disk), shutil.move(f"{folder}/old", disk)

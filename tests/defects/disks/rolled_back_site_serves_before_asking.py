@@ -22,7 +22,7 @@ SELL = "UPDATE slots SET buyer = 'first' WHERE port = 'A' AND buyer IS NULL"
 with cluster(CLUSTER, "--memory", "128") as (folder, sites):
     node = sites["A"]["nodes"][0]
     command = open(f"/proc/{node['pid']}/cmdline").read().split("\0")[:-1]
-    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, buyer text)", 90)
+    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, buyer text) WITH (tidemark.owner_column = port)", 90)
     patiently(sites["A"], "INSERT INTO slots VALUES ('A')", 60)
     fault(folder, "kill", "A,B"), shutil.copytree(node["data_dir"], f"{folder}/old"), fault(folder, "start", "A")
     tidemark(folder, "resume", "A").check_returncode()

@@ -23,7 +23,7 @@ PAID = "SET tidemark.max_lag = 0; SELECT paid FROM accounts WHERE port = 'B'"
 
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     disk = sites["A"]["nodes"][0]["data_dir"]
-    sql(b := connect(sites["B"]), "CREATE TABLE accounts (port text PRIMARY KEY, paid int)")
+    sql(b := connect(sites["B"]), "CREATE TABLE accounts (port text PRIMARY KEY, paid int) WITH (tidemark.owner_column = port)")
     sql(b, "INSERT INTO accounts VALUES ('B', 0)"), sql(b, PAY.format("first")), time.sleep(2)
     must(folder, "fault", "kill", "A"), shutil.copytree(disk, f"{folder}/old"), must(folder, "fault", "start", "A")
     patiently(sites["A"], "SELECT 1"), apply(folder, CLUSTER + '[standby]\nB = "A"\n').check_returncode()

@@ -16,7 +16,7 @@ READ = "SET tidemark.max_lag = 0; SELECT n FROM slots WHERE port = 'A'"
 
 with cluster(CLUSTER, "--memory", "128") as (folder, sites):
     disk = sites["A"]["nodes"][0]["data_dir"]
-    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, n integer)", 90)
+    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port)", 90)
     patiently(sites["A"], "INSERT INTO slots VALUES ('A', 1)", 60)
     fault(folder, "kill", "A"), shutil.copytree(disk, f"{folder}/old")
     for _ in range(3):

@@ -33,7 +33,10 @@ def write_slowly():
 
 with tempfile.TemporaryDirectory() as tmp, cluster("[sites]\nA = 3\n") as (folder, sites):
     nodes, done = sites["A"]["nodes"], threading.Event()
-    sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, n int); INSERT INTO t VALUES ('A', 0)")
+    sql(
+        connect(sites["A"]),
+        "CREATE TABLE t (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', 0)",
+    )
     for node in nodes:
         os.environ["TIDEMARK_DISK_FAULTS"] = node["faults"] = tempfile.mkdtemp(dir=tmp)
         restart_with(folder, sites["A"], node)

@@ -8,7 +8,7 @@ FILE = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies]\n" + "".join(f'
 
 with cluster(FILE, "--memory", "256") as (folder, sites):
     node, record = sites["A"]["nodes"][0], f"{folder}/history"
-    sql(connect(sites["A"]), "CREATE TABLE filler (port text PRIMARY KEY, v text)")
+    sql(connect(sites["A"]), "CREATE TABLE filler (port text PRIMARY KEY, v text) WITH (tidemark.owner_column = port)")
     restart_with(folder, sites["A"], node, "--stream-kept-mib", "1")
     options = "--beside --seconds 15 --clients 1 --counters 1 --record".split()
     verify = subprocess.Popen([BIN, "verify", "--dir", folder, *options, record], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

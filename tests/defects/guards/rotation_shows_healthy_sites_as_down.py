@@ -31,7 +31,10 @@ with Deployed(BIN, toml) as it:
                 "no reload"
             )
 
-    it.install("A-1", "B-1"), it.ask("A", "CREATE TABLE t (port text PRIMARY KEY)") or not_staged(it.error)
+    (
+        it.install("A-1", "B-1"),
+        it.ask("A", "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)") or not_staged(it.error),
+    )
     rotate("trust", "A-1", "B-1"), rotate("switch", "A-1", "B-1")
     rotate("shut", "A-1")
     it.ask("B", "INSERT INTO t VALUES ('B')") or not_staged(it.error)

@@ -20,7 +20,7 @@ def send(connection):
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (_, sites):
     site, node = sites["A"], sites["A"]["nodes"][0]
     users = "".join(f"; CREATE USER till{n} PASSWORD 'till' IN ROLE tidemark_writer" for n in range(ROLES))
-    sql(connect(site), "SET statement_timeout = '60s'; CREATE TABLE t (port text PRIMARY KEY, a int[], b int[], c int[], d int[])" + users)
+    sql(connect(site), "SET statement_timeout = '60s'; CREATE TABLE t (port text PRIMARY KEY, a int[], b int[], c int[], d int[]) WITH (tidemark.owner_column = port)" + users)
     tills = [connect(site, user=f"till{n}", password="till") for n in range(ROLES)]
     for _ in range(ROUNDS):
         threads = [threading.Thread(target=send, args=(till,)) for till in tills]

@@ -13,7 +13,7 @@ def retire(folder, seconds):
 
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128") as (folder, sites):
-    made = attempt(connect(sites["B"]), "SET statement_timeout = '120s'; CREATE TABLE accounts (port text PRIMARY KEY); INSERT INTO accounts VALUES ('B')")
+    made = attempt(connect(sites["B"]), "SET statement_timeout = '120s'; CREATE TABLE accounts (port text PRIMARY KEY) WITH (tidemark.owner_column = port); INSERT INTO accounts VALUES ('B')")
     if made != 1 or tidemark(folder, "backup", f"{folder}-saved").returncode:
         failed("the table or the backup failed")
     tidemark(folder, "fault", "kill", "B", check=True)

@@ -26,7 +26,7 @@ def answers_at_heir(has_copy):
     copies = "[copies.accounts]\nB = ['A']\n" * has_copy
     with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n" + copies, "--memory", "128") as (folder, sites):
         a, b = connect(sites["A"]), connect(sites["B"])
-        run(b, "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer, note text)")
+        run(b, "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer, note text) WITH (tidemark.owner_column = port)")
         run(b, "open", "INSERT INTO accounts VALUES ('B', 0)")
         if pay(sites["B"], "saved") != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
             failed("the payment or the backup failed")

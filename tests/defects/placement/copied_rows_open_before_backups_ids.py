@@ -31,7 +31,7 @@ def repeat(connection, retiring):
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n[copies.accounts]\nB = ['A']\n", "--memory", "128") as (folder, sites):
     a, b = connect(sites["A"]), connect(sites["B"])
-    run(b, "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer)")
+    run(b, "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer) WITH (tidemark.owner_column = port)")
     run(b, "open", "INSERT INTO accounts VALUES ('B', 0)")
     if run(b, "saved", PAY) != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
         failed("the payment or the backup failed")

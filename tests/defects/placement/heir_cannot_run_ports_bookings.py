@@ -12,7 +12,10 @@ BOOK = "UPDATE room SET free = free - 1 WHERE port = 'A' AND EXISTS (SELECT 1 FR
 
 def outcome(is_lost):
     with cluster(TOML, "--memory", "128") as (folder, sites):
-        sql(connect(sites["A"]), "CREATE TABLE room (port text PRIMARY KEY, free integer); INSERT INTO room VALUES ('A', 9)")
+        sql(
+            connect(sites["A"]),
+            "CREATE TABLE room (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port); INSERT INTO room VALUES ('A', 9)",
+        )
         for site, text in ("B", "INSERT INTO room VALUES ('B', 9) ON CONFLICT (port) DO UPDATE SET free = 9"), ("A", BOOK):
             if seconds_until_write(sites[site], text, 30) is None:
                 failed(f"{text} failed")

@@ -18,7 +18,7 @@ CLUSTER = (
 )
 
 with cluster(CLUSTER, "--memory", "128") as (folder, sites):
-    patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY, n integer)", 60)
+    patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port)", 60)
     patiently(sites["B"], "INSERT INTO slots VALUES ('B', 1)", 60)
     command = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--dir", folder])
     try:

@@ -18,7 +18,7 @@ REST = 'standby.A = "B"\nsettings.order = {}\n'
 WRITE = "INSERT INTO slots VALUES ('A', 1) ON CONFLICT (port) DO UPDATE SET n = 1"
 
 with cluster(OLD + REST.format(list("ABC")), "--memory", "128") as (folder, sites):
-    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, n integer)", 60)
+    patiently(sites["A"], "CREATE TABLE slots (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port)", 60)
     patiently(sites["A"], f"SET tidemark.await_standby = on; {WRITE}", 60)
     with open(f"{folder}/../new.toml", "w") as file:
         file.write(NEW + REST.format(list("ABCD")))

@@ -12,7 +12,7 @@ from defaults import cluster, failed, verdict
 WRITE = "SET tidemark.await_standby = on; INSERT INTO slots VALUES ('B', 10) ON CONFLICT DO NOTHING"
 
 with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[standby]\nB = "A"\n', "--memory", "128") as (folder, sites):
-    patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY, free integer)", 60)
+    patiently(sites["B"], "CREATE TABLE slots (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port)", 60)
     patiently(sites["B"], WRITE, 60)
     patiently(sites["A"], "SET tidemark.max_lag = 0; SELECT * FROM slots WHERE port = 'B'", 60)
     [(cursor,)] = patiently(sites["A"], "SET tidemark.max_lag = 0; SELECT tidemark.feed_cursor('slots', 'B')", 60)

@@ -18,11 +18,11 @@ def run(connection, id, text):
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128") as (folder, sites):
     a, b = connect(sites["A"]), connect(sites["B"])
-    run(b, "schema", "CREATE TABLE fees (port text PRIMARY KEY)")
+    run(b, "schema", "CREATE TABLE fees (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     run(b, "row", "INSERT INTO fees VALUES ('B')")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
         failed("the backup failed")
-    run(a, "rename", "ALTER TABLE fees RENAME TO charges; CREATE TABLE later (port text PRIMARY KEY)")
+    run(a, "rename", "ALTER TABLE fees RENAME TO charges; CREATE TABLE later (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     tidemark(folder, "fault", "kill", "B", check=True)
     retire = lambda: tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120", "--backup", f"{folder}-saved")
     first = retire()

@@ -21,7 +21,7 @@ def run(connection, id, text):
 
 with cluster(TOML, "--memory", "128") as (folder, sites):
     a, b, c = (connect(sites[name]) for name in "ABC")
-    run(b, "schema", "CREATE TABLE boxes (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port'); CREATE TABLE notes (port text PRIMARY KEY)")
+    run(b, "schema", "CREATE TABLE boxes (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port'); CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     run(b, "row", "INSERT INTO boxes (port) VALUES ('B')")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
         failed("the backup failed")

@@ -11,8 +11,8 @@ CHILD = "INSERT INTO children VALUES ('B', 'A')"
 
 with cluster(FILE) as (folder, sites):
     a, b = (connect(sites[name], options="-c statement_timeout=120s") for name in "AB")
-    sql(a, "CREATE TABLE parents (port text PRIMARY KEY)")
-    sql(a, "CREATE TABLE children (port text PRIMARY KEY, parent text REFERENCES parents)")
+    sql(a, "CREATE TABLE parents (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
+    sql(a, "CREATE TABLE children (port text PRIMARY KEY, parent text REFERENCES parents) WITH (tidemark.owner_column = port)")
     sql(a, "INSERT INTO parents VALUES ('A')")
     with open(path := f"{folder}/next.toml", "w") as file:
         file.write(FILE + "[copies.parents]\nA = ['B']\n")

@@ -37,7 +37,7 @@ with Deployed(BIN, toml("ABC")) as cluster:
         return " ".join(command.communicate()[0].split())[-170:], command.returncode
 
     cluster.install("A-1", "B-1", "C-1")
-    cluster.ask("A", "CREATE TABLE t (port text PRIMARY KEY)")
+    cluster.ask("A", "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     cluster.stop("C-1", how=signal.SIGKILL)
     add("ABCE", "4")
     becomes(lambda: any("announce" in it for it in cluster.log("E-1")), 20) or not_staged("E has not heard of the change")

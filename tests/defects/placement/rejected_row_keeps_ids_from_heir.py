@@ -22,9 +22,9 @@ def pay(site, id):
 
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128") as (folder, sites):
-    run(connect(sites["B"]), "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer)")
+    run(connect(sites["B"]), "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer) WITH (tidemark.owner_column = port)")
     run(connect(sites["B"]), "open", "INSERT INTO accounts VALUES ('B', 0)")
-    run(connect(sites["B"]), "notes", "CREATE TABLE notes (port text PRIMARY KEY, n integer)")
+    run(connect(sites["B"]), "notes", "CREATE TABLE notes (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port)")
     run(connect(sites["B"]), "note", "INSERT INTO notes VALUES ('B', -1)")
     if pay(sites["B"], "saved") != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
         failed("the payment or the backup failed")

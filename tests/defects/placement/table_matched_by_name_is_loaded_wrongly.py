@@ -8,8 +8,8 @@ import time
 from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 OWNED = "CREATE TABLE owned (port text, other text, PRIMARY KEY ({}))"
-SAVED = [OWNED.format("port, other"), "CREATE TABLE wider (port text PRIMARY KEY)"]
-PRESENT = [OWNED.format("other, port"), "CREATE TABLE wider (port text PRIMARY KEY, fee int DEFAULT 5)"]
+SAVED = [OWNED.format("port, other"), "CREATE TABLE wider (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"]
+PRESENT = [OWNED.format("other, port"), "CREATE TABLE wider (port text PRIMARY KEY, fee int DEFAULT 5) WITH (tidemark.owner_column = port)"]
 TABLES = ["owned", "wider"]
 
 

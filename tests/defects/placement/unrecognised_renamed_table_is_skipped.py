@@ -19,11 +19,11 @@ def run(connection, id, text):
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128") as (folder, sites):
     a, b = connect(sites["A"]), connect(sites["B"])
-    run(b, "schema", "CREATE TABLE fees (port text PRIMARY KEY); CREATE TABLE kept (port text PRIMARY KEY)")
+    run(b, "schema", "CREATE TABLE fees (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE kept (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     run(b, "rows", "INSERT INTO fees VALUES ('B'); INSERT INTO kept VALUES ('B')")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
         failed("the backup failed")
-    run(b, "anew", "DROP TABLE fees; CREATE TABLE charges (port text PRIMARY KEY)")
+    run(b, "anew", "DROP TABLE fees; CREATE TABLE charges (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     run(a, "arrived", "SET tidemark.max_lag = 0; SELECT count(*) FROM pg_class")
     tidemark(folder, "fault", "kill", "B", check=True)
     retire = lambda: tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120", "--backup", f"{folder}-saved", "--other-cluster")

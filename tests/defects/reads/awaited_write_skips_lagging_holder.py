@@ -32,7 +32,7 @@ def write():
 
 with cluster(TOML, "--memory", "128") as (folder, sites):
     a, b, c = (connect(sites[name]) for name in "ABC")
-    sql(a, "CREATE TABLE berth_plans (port text PRIMARY KEY, berth int); INSERT INTO berth_plans VALUES ('A', 0)")
+    sql(a, "CREATE TABLE berth_plans (port text PRIMARY KEY, berth int) WITH (tidemark.owner_column = port); INSERT INTO berth_plans VALUES ('A', 0)")
     sql(c, "INSERT INTO berth_plans VALUES ('C', 0)")
     time.sleep(1)
     promised = warned = 0

@@ -33,7 +33,8 @@ with cluster(TOML, "--memory", "512") as (folder, sites):
     threads = [
         threading.Thread(
             target=lambda n=n: changes.setdefault(
-                f"t{n}", timed(sites["ABC"[n % 3]], f"CREATE TABLE t{n} (port text PRIMARY KEY)")
+                f"t{n}",
+                timed(sites["ABC"[n % 3]], f"CREATE TABLE t{n} (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"),
             )
         )
         for n in range(30)
@@ -52,7 +53,12 @@ with cluster(TOML, "--memory", "512") as (folder, sites):
     ]
     with ThreadPoolExecutor(30) as pool:
         queue = list(
-            pool.map(lambda n: timed(sites["ABC"[n % 3]], f"{BOUND}CREATE TABLE u{n} (port text PRIMARY KEY)"), range(30))
+            pool.map(
+                lambda n: timed(
+                    sites["ABC"[n % 3]], f"{BOUND}CREATE TABLE u{n} (port text PRIMARY KEY) WITH (tidemark.owner_column = port)"
+                ),
+                range(30),
+            )
         )
     changes |= {f"u{n}": outcome for n, outcome in enumerate(queue)}
     wrong = [f"with a timeout, an answer was {it}" for it in bounded if it not in REFUSALS]

@@ -19,7 +19,7 @@ def insert(site):
 with cluster(TOML, "--memory", "256") as (folder, sites):
     a, b, is_over = connect(sites["A"]), connect(sites["B"]), threading.Event()
     sql(a, "SET statement_timeout = 30000")
-    sql(a, "CREATE TABLE t (port text, id int, v int, PRIMARY KEY (port, id)); CREATE TABLE one (port text PRIMARY KEY, v int)")
+    sql(a, "CREATE TABLE t (port text, id int, v int, PRIMARY KEY (port, id)); CREATE TABLE one (port text PRIMARY KEY, v int) WITH (tidemark.owner_column = port)")
     writer = threading.Thread(target=insert, args=(sites["A"],))
     writer.start()
     time.sleep(0.2)

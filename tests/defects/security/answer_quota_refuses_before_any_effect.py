@@ -7,7 +7,7 @@ import time
 from common import attempt, cluster, connect, not_staged, sql, verdict
 
 SCHEMA = """
-CREATE TABLE t (port text PRIMARY KEY, n int); INSERT INTO t VALUES ('A', 0);
+CREATE TABLE t (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', 0);
 CREATE USER till PASSWORD 'p'; CREATE USER desk PASSWORD 'p'; GRANT SELECT, UPDATE ON t TO till, desk"""
 LARGE = 4_000_000
 

@@ -7,7 +7,7 @@ Correct: of 100 MB of such answers, some are refused or not kept. They are space
 from common import attempt, cluster, connect, sql, verdict
 
 SCHEMA = """
-CREATE TABLE t (port text PRIMARY KEY, n int); INSERT INTO t VALUES ('A', 0);
+CREATE TABLE t (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', 0);
 CREATE FUNCTION book() RETURNS int LANGUAGE sql SECURITY DEFINER AS $$ UPDATE t SET n = n + 1 WHERE port = 'A' RETURNING n $$;
 CREATE USER till PASSWORD 'till'; GRANT EXECUTE ON FUNCTION book TO till"""
 

@@ -14,7 +14,7 @@ PING = 4
 
 with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_sites = ['A']\n") as cluster:
     cluster.start()
-    cluster.run("A", "CREATE TABLE notes (port text PRIMARY KEY)")
+    cluster.run("A", "CREATE TABLE notes (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     cluster.kill("B")
     cluster.kill("A")
     cluster.start("A")

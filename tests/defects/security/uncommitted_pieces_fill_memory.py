@@ -24,7 +24,7 @@ def stream_id_of_b(a):
 
 with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_sites = ['A']\n") as cluster:
     cluster.start()
-    cluster.run("A", "CREATE TABLE notes (o text PRIMARY KEY)")
+    cluster.run("A", "CREATE TABLE notes (o text PRIMARY KEY) WITH (tidemark.owner_column = o)")
     cluster.run("B", "SET tidemark.max_lag = 0; INSERT INTO notes VALUES ('B')")
     cluster.run("A", "SET tidemark.max_lag = 0; SELECT * FROM notes")
     cluster.kill("B")

@@ -24,7 +24,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 4 }\n" + COPIES) as (fol
     made = run("A", ";".join(f"CREATE TABLE {it} (o text, n int, k text, PRIMARY KEY (o, n)){INDEXES(it)}" for it in TABLES))
     if made != -1:
         not_staged(f"the tables got {made}")
-    for writer, holder, ddl in ("A", "B", ""), ("B", "A", "CREATE TABLE other (o text PRIMARY KEY);"):
+    for writer, holder, ddl in ("A", "B", ""), ("B", "A", "CREATE TABLE other (o text PRIMARY KEY) WITH (tidemark.owner_column = o);"):
         wide = run(writer, ddl + ";".join(f"INSERT INTO {it} VALUES ('{writer}', 1, repeat('x', 8000))" for it in TABLES))
         small = run(writer, f"INSERT INTO t0 VALUES ('{writer}', 2, '')")
         seen = run(holder, f"SET tidemark.max_lag = 0; SELECT count(*) FROM t0 WHERE o = '{writer}'")

@@ -39,7 +39,7 @@ wrong = []
 for change in there_and_back, restart:
     with cluster(TOML, "--memory", "128") as (folder, sites):
         a = connect(sites["A"])
-        sql(a, f"{PATIENT}; CREATE TABLE t (port text PRIMARY KEY)")
+        sql(a, f"{PATIENT}; CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
         if attempt(a, LOCK) != [(True,)]:
             not_staged("A did not give the lock")
         if change(folder, sites["B"]) == [(True,)] and attempt(a, "INSERT INTO t VALUES ('A')") == 1:

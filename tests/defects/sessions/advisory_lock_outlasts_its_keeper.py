@@ -14,7 +14,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     a, b = connect(sites["A"]), connect(sites["B"])
     for connection in a, b:
         sql(connection, "SET statement_timeout = '60s'")
-    sql(a, "CREATE TABLE t (port text PRIMARY KEY)")
+    sql(a, "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     if attempt(a, LOCK) != [(True,)]:
         not_staged("A did not give the lock")
     file = Path(folder).with_name("new.toml")

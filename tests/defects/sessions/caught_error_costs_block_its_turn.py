@@ -33,7 +33,7 @@ def tries(customer):
 with cluster("[sites]\nA = 1\n") as (_, sites):
     writer, done = connect(sites["A"]), threading.Event()
     sql(writer, "CREATE TABLE customers (port text, name text, n int, PRIMARY KEY (port, name))")
-    sql(writer, "CREATE TABLE hot (port text PRIMARY KEY, n bigint)")
+    sql(writer, "CREATE TABLE hot (port text PRIMARY KEY, n bigint) WITH (tidemark.owner_column = port)")
     sql(writer, "INSERT INTO hot VALUES ('A', 0); INSERT INTO customers VALUES ('A', 'known')")
     alone = tries("known")
     (thread := threading.Thread(target=keep_writing, daemon=True)).start()

@@ -36,7 +36,7 @@ def outcome(site, reads):
 
 
 with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
-    sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, v int); INSERT INTO t VALUES ('A', 0)")
+    sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, v int) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', 0)")
     if (control := outcome(sites["A"], ["SELECT v FROM t"])) != "committed":
         not_staged(f"the control got {control}")
     told = [outcome(sites["A"], ["DECLARE c NO SCROLL CURSOR FOR SELECT v FROM t", f"FETCH {way} FROM c"]) for way in ("ALL", "ABSOLUTE 1")]

@@ -44,7 +44,10 @@ def tries(first, *rest):
 with cluster("[sites]\nA = 1\n") as (_, sites):
     writer, done = connect(sites["A"]), threading.Event()
     sql(writer, "CREATE TABLE lines (port text, id bigint, note text, PRIMARY KEY (port, id))")
-    sql(writer, "CREATE TABLE hot (port text PRIMARY KEY, n bigint, m bigint); INSERT INTO hot VALUES ('A', 0, 0)")
+    sql(
+        writer,
+        "CREATE TABLE hot (port text PRIMARY KEY, n bigint, m bigint) WITH (tidemark.owner_column = port); INSERT INTO hot VALUES ('A', 0, 0)",
+    )
     (thread := threading.Thread(target=keep_writing, daemon=True)).start()
     control, seen = ({name: [tries(*it) for _ in range(3)] for name, it in kind.items()} for kind in (CONTROLS, BLOCKS))
     done.set(), thread.join()

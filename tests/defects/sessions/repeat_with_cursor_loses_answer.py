@@ -31,7 +31,7 @@ def send(site, way, is_pipeline):
 
 
 with cluster(ONE_SITE, "--memory", "128") as (_, sites):
-    sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, v int); INSERT INTO t VALUES ('A', 0)")
+    sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, v int) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A', 0)")
     wrong = []
     for before, case in enumerate((way, is_pipeline) for way in ("ALL", "ABSOLUTE 1") for is_pipeline in (False, True)):
         if (told := [send(sites["A"], *case) for _ in range(2)]) != [[[(before,)], [(before + 1,)]]] * 2:

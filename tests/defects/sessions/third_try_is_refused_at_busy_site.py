@@ -40,7 +40,10 @@ def tries(losses):
 
 with cluster("[sites]\nA = 1\n") as (_, sites):
     rival, done = connect(sites["A"]), threading.Event()
-    sql(rival, "CREATE TABLE plan (port text PRIMARY KEY, n bigint); INSERT INTO plan VALUES ('A', 0)")
+    sql(
+        rival,
+        "CREATE TABLE plan (port text PRIMARY KEY, n bigint) WITH (tidemark.owner_column = port); INSERT INTO plan VALUES ('A', 0)",
+    )
     sql(rival, "CREATE TABLE tills (port text, id int, n bigint, PRIMARY KEY (port, id))")
     sql(rival, "INSERT INTO tills SELECT 'A', i, 0 FROM generate_series(0, 31) i")
     size = int(100000 * 0.12 / min(timed(100000) for _ in range(3)))

@@ -19,7 +19,7 @@ def run(connection, id, text):
 with cluster("[sites]\nA = 1\n", "--memory", "1024") as (folder, sites):
     a = connect(sites["A"])
     sql(a, "SET statement_timeout = '120s'")
-    run(a, "schema", "CREATE TABLE scans (port text, id int, image text, n int, PRIMARY KEY (port, id)); CREATE TABLE flags (port text PRIMARY KEY)")
+    run(a, "schema", "CREATE TABLE scans (port text, id int, image text, n int, PRIMARY KEY (port, id)); CREATE TABLE flags (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
     for half in (0, 40):
         if run(a, half, f"INSERT INTO scans SELECT 'A', {half} + id, repeat('x', 1000000), 1 FROM generate_series(1, 40) AS id") != 40:
             not_staged("the rows were refused")

@@ -27,7 +27,7 @@ with cluster(CLUSTER) as (_, sites):
     sql(
         a := connect(sites["A"]),
         """CREATE TABLE calls (port text, voyage int, destination text, ref text, PRIMARY KEY (port, voyage));
-        CREATE TABLE embargoes (port text PRIMARY KEY, is_on bool);
+        CREATE TABLE embargoes (port text PRIMARY KEY, is_on bool) WITH (tidemark.owner_column = port);
         CREATE VIEW masked AS SELECT c.port, voyage, CASE WHEN is_on THEN '0' ELSE ref END AS ref
             FROM calls c LEFT JOIN embargoes x ON x.port = c.destination;
         CREATE VIEW open AS SELECT c.* FROM calls c JOIN embargoes x ON x.port = c.destination WHERE NOT is_on""",

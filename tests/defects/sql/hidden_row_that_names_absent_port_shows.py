@@ -14,7 +14,7 @@ with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n[report_copies.rep
     sql(
         a := connect(sites["A"]),
         """CREATE TABLE calls (port text, voyage int, destination text, ref text, PRIMARY KEY (port, voyage));
-        CREATE TABLE closures (port text PRIMARY KEY);
+        CREATE TABLE closures (port text PRIMARY KEY) WITH (tidemark.owner_column = port);
         CREATE VIEW open AS SELECT * FROM calls c WHERE NOT EXISTS (SELECT FROM closures x WHERE x.port = c.destination);
         CREATE FUNCTION tells(t text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', t; RETURN false; END $$""",
     )
@@ -34,7 +34,7 @@ with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n[report_copies.rep
     # A report copy is held, but refused to a transaction that writes.
     sql(
         a,
-        """CREATE TABLE reported (port text PRIMARY KEY); CREATE TABLE notes (n int); GRANT INSERT ON notes TO clerk;
+        """CREATE TABLE reported (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE notes (n int); GRANT INSERT ON notes TO clerk;
         CREATE VIEW clear AS SELECT * FROM calls c WHERE NOT EXISTS (SELECT FROM reported x WHERE x.port = c.destination);
         GRANT SELECT ON clear TO clerk""",
     )

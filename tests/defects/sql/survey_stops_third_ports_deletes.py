@@ -12,7 +12,10 @@ from defaults import attempt, cluster, connect, sql, verdict
 with cluster("[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 5 }\nB = { C = 5 }\n") as (_, sites):
     a, c = connect(sites["A"]), connect(sites["C"])
     sql(a, "CREATE TABLE ships (id serial PRIMARY KEY, port text NOT NULL) WITH (tidemark.owner_column = 'port')")
-    sql(a, "CREATE TABLE calls (port text PRIMARY KEY, ship int)"), sql(a, "INSERT INTO ships (port) VALUES ('A')")
+    (
+        sql(a, "CREATE TABLE calls (port text PRIMARY KEY, ship int) WITH (tidemark.owner_column = port)"),
+        sql(a, "INSERT INTO ships (port) VALUES ('A')"),
+    )
     patiently(sites["B"], "INSERT INTO calls VALUES ('B', 1)"), patiently(sites["C"], "INSERT INTO ships (port) VALUES ('C')")
     settings = "SET LOCAL tidemark.restoring = on; SET LOCAL tidemark.trust_existing_rows = on"
     sql(a, f"{settings}; ALTER TABLE calls ADD FOREIGN KEY (ship) REFERENCES ships")

@@ -14,7 +14,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n") as (_, sites):
     options = "WITH (tidemark.owner_column = 'port', tidemark.accepts_ids = true)"
     for name, parent in {"near": 2, "far": 1}.items():
         sql(a, f"CREATE TABLE {name} (id serial PRIMARY KEY, port text NOT NULL) {options}; INSERT INTO {name} VALUES (1, 'A')")
-        sql(a, f"CREATE TABLE {name}_calls (port text PRIMARY KEY, parent int)")
+        sql(a, f"CREATE TABLE {name}_calls (port text PRIMARY KEY, parent int) WITH (tidemark.owner_column = port)")
         patiently(sites["B"], f"INSERT INTO {name} VALUES (2, 'B'), (3, 'B'); INSERT INTO {name}_calls VALUES ('B', {parent})")
     keys = "; ".join(f"ALTER TABLE {it}_calls ADD FOREIGN KEY (parent) REFERENCES {it}" for it in ("near", "far"))
     sql(a, f"SET LOCAL tidemark.restoring = on; SET LOCAL tidemark.trust_existing_rows = on; {keys}")

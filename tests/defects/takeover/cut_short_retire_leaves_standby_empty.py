@@ -19,7 +19,7 @@ CLUSTER = '[sites]\nH = 1\nP = 1\nS = 1\n[links]\nH = { P = 40, S = 40 }\nP = { 
 def run(is_cut_short):
     with cluster(CLUSTER) as (folder, sites):
         (
-            patiently(sites["P"], "CREATE TABLE t (port text PRIMARY KEY, n integer)"),
+            patiently(sites["P"], "CREATE TABLE t (port text PRIMARY KEY, n integer) WITH (tidemark.owner_column = port)"),
             patiently(sites["P"], "INSERT INTO t VALUES ('P', 0)"),
         )
         time.sleep(1), must(folder, "fault", "kill", "P"), time.sleep(4)

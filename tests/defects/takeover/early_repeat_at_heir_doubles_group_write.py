@@ -21,7 +21,7 @@ REQUESTS = [LEASE.format("some", 1), LEASE.format("last", 2)]
 with cluster(CLUSTER, "--memory", "128") as (folder, sites):
     p, s = sites["P"], sites["S"]
     patiently(p, "CREATE TABLE pools (grp text, kind integer, free integer, PRIMARY KEY (grp, kind))", 60)
-    patiently(p, "CREATE TABLE marks (grp text PRIMARY KEY, n integer)", 60)
+    patiently(p, "CREATE TABLE marks (grp text PRIMARY KEY, n integer) WITH (tidemark.owner_column = grp)", 60)
     patiently(p, "INSERT INTO pools VALUES ('G', 1, 10), ('G', 2, 1), ('G', 3, 10), ('G', 4, 10)", 60)
     patiently(p, "INSERT INTO marks VALUES ('G'), ('P')", 60), patiently(s, "INSERT INTO marks VALUES ('S')", 60)
     first = [patiently(p, it, 60) for it in REQUESTS]

@@ -19,7 +19,10 @@ SELL = "SET tidemark.request_id = 'desk-1'; UPDATE slots SET sold = sold + 1 WHE
 
 def repeat_after_loss(kind):
     with store() as (path, url), cluster(f'{CLUSTER}[backup]\nto = "{url}"\n') as (folder, sites):
-        patiently(sites["P"], "CREATE TABLE slots (port text PRIMARY KEY, sold integer); INSERT INTO slots VALUES ('G', 0)")
+        patiently(
+            sites["P"],
+            "CREATE TABLE slots (port text PRIMARY KEY, sold integer) WITH (tidemark.owner_column = port); INSERT INTO slots VALUES ('G', 0)",
+        )
         patiently(sites["P"], SELL), must(folder, "retire", "P", "--heir", "H", "--yes")
         if (before := patiently(sites["H"], SELL)) != [(1,)]:
             not_staged(f"after the handover: {before}")

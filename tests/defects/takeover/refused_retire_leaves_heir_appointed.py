@@ -15,14 +15,19 @@ from defaults import cluster, not_staged, tidemark, verdict
 CLUSTER = 'sites = { A = 1, B = 1, C = 1 }\nlinks = { A = { B = 5, C = 5 }, B = { C = 5 } }\nsettings.admin_sites = ["A"]\n'
 
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
-    patiently(sites["A"], "CREATE TABLE t (port text PRIMARY KEY); CREATE ROLE clerk", 60), time.sleep(1)
+    (
+        patiently(
+            sites["A"], "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE ROLE clerk", 60
+        ),
+        time.sleep(1),
+    )
     fault(folder, "kill", "A"), fault(folder, "cut", "B", "C")
     if "control" not in sys.argv and not tidemark(folder, "retire", "A", "--heir", "B", "--yes", "--lost").returncode:
         not_staged("A has been retired")
     fault(folder, "heal"), time.sleep(3)
     dropped = patiently(sites["B"], "DROP ROLE clerk", 20)
     fault(folder, "start", "A"), time.sleep(3)
-    made = patiently(sites["A"], "CREATE TABLE u (port text PRIMARY KEY)", 20)
+    made = patiently(sites["A"], "CREATE TABLE u (port text PRIMARY KEY) WITH (tidemark.owner_column = port)", 20)
     has_role = [patiently(sites[it], "SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'") for it in "ABC"]
     print(tidemark(folder, "status").stdout.split("\n\n")[0])
     verdict(

@@ -21,7 +21,7 @@ FREE = "SET tidemark.max_lag = 0; SELECT owner, free FROM pools WHERE owner IN (
 RETIRE, SIDES = ["retire", "P", "--heir", "S", "--yes"], ["K", "PS"]
 
 with cluster(CLUSTER, "--memory", "128") as (folder, sites):
-    patiently(sites["K"], "CREATE TABLE pools (owner text PRIMARY KEY, free integer)", 60)
+    patiently(sites["K"], "CREATE TABLE pools (owner text PRIMARY KEY, free integer) WITH (tidemark.owner_column = owner)", 60)
     patiently(sites["P"], "INSERT INTO pools VALUES ('G', 10), ('P', 10)", 60)
     patiently(sites["S"], "INSERT INTO pools VALUES ('S', 10)", 60)
     if (first := [patiently(sites["P"], it, 60) for it in REQUESTS]) != [[("G", 9)], [("P", 9)]]:

@@ -18,7 +18,10 @@ CLUSTER = 'sites = { A = 1, B = 1, C = 1 }\nlinks = { A = { B = 5, C = 5 }, B = 
 FLAGS = ["--yes", "--lost", "--accept", "--timeout", "40"]
 
 with cluster(CLUSTER, "--memory", "256") as (folder, sites):
-    patiently(sites["A"], "CREATE TABLE t (port text PRIMARY KEY)", 60), fault(folder, "kill", "A")
+    (
+        patiently(sites["A"], "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)", 60),
+        fault(folder, "kill", "A"),
+    )
     first = subprocess.Popen([BIN, "retire", "A", "--heir", "B", *FLAGS, "--dir", folder], stderr=subprocess.PIPE, text=True)
     pid, said = sites["C"]["nodes"][0]["pid"], ""
     for line in first.stderr:

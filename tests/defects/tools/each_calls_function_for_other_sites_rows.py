@@ -23,8 +23,8 @@ with cluster(CLUSTER) as (folder, sites):
     at = {name: connect(site, options="-c tidemark.max_lag=0") for name, site in sites.items()}
     sql(
         at["A"],
-        """CREATE TABLE ports (port text PRIMARY KEY); CREATE TABLE orders (id integer PRIMARY KEY, port text);
-        CREATE TABLE stock (owner text PRIMARY KEY, taken integer); CREATE TABLE leases (port text, box integer, PRIMARY KEY (port, box));
+        """CREATE TABLE ports (port text PRIMARY KEY) WITH (tidemark.owner_column = port); CREATE TABLE orders (id integer PRIMARY KEY, port text);
+        CREATE TABLE stock (owner text PRIMARY KEY, taken integer) WITH (tidemark.owner_column = owner); CREATE TABLE leases (port text, box integer, PRIMARY KEY (port, box));
         CREATE FUNCTION take() RETURNS integer LANGUAGE sql AS $$ UPDATE stock SET taken = taken + 1 WHERE owner = 'POOL' RETURNING taken $$""",
     )
     sql(at["A"], "INSERT INTO stock VALUES ('POOL', 0); INSERT INTO orders VALUES (1, 'A'), (2, 'B')")

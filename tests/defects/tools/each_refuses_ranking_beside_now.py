@@ -13,7 +13,7 @@ RANK = "UPDATE ports p SET rank = x.r, updated = {} FROM (SELECT port, rank() OV
 with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[copies.moves]\nA = ["B"]\nB = ["A"]\n') as (folder, sites):
     sql(
         connect(sites["A"]),
-        "CREATE TABLE moves (port text PRIMARY KEY, teu int); CREATE TABLE ports (port text PRIMARY KEY, rank int, updated timestamptz)",
+        "CREATE TABLE moves (port text PRIMARY KEY, teu int) WITH (tidemark.owner_column = port); CREATE TABLE ports (port text PRIMARY KEY, rank int, updated timestamptz) WITH (tidemark.owner_column = port)",
     )
     patiently(sites["B"], "INSERT INTO moves VALUES ('B', 1); INSERT INTO ports VALUES ('B')")
     control, done = (tidemark(folder, "each", RANK.format(it)) for it in ("NULL", "now()"))

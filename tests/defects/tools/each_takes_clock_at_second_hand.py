@@ -67,7 +67,7 @@ with cluster(TOML) as (folder, sites):
     assert set(accepted := [size(it) for it in controls]) == {500}, accepted
     sizes = {name: {size(it.format("now()")) for _ in range(2)} for name, it in CASES.items()}
     # B's part fails at first, and runs later.
-    sql(a, "CREATE TABLE stamps (port text PRIMARY KEY, n int, at timestamptz[])")
+    sql(a, "CREATE TABLE stamps (port text PRIMARY KEY, n int, at timestamptz[]) WITH (tidemark.owner_column = port)")
     for port, n in ("A", 1), ("B", 0):
         patiently(sites[port], f"INSERT INTO stamps VALUES ('{port}', {n})")
     stamp = "UPDATE stamps SET n = 1 / n, at = ARRAY[now(), statement_timestamp(), localtimestamp]"

@@ -26,7 +26,7 @@ def owners(statement):
 
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n") as (folder, sites):
-    patiently(sites["A"], "CREATE TABLE t (port text PRIMARY KEY, n int)")
+    patiently(sites["A"], "CREATE TABLE t (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port)")
     for port in "AB":
         patiently(sites[port], f"INSERT INTO t VALUES ('{port}', 0)")
     [owners(it.format("'x'")) for it in CASES] == [1, 1] or not_staged("the control failed")

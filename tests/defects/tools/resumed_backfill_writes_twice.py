@@ -11,7 +11,7 @@ RAISE = "UPDATE t SET n = n + 1 / d"
 
 with cluster(TOML.format("A")) as (folder, sites):
     a, b = connect(sites["A"]), connect(sites["B"])
-    sql(a, "CREATE TABLE t (o text PRIMARY KEY, n int, d int); INSERT INTO t VALUES ('G', 0, 1)")
+    sql(a, "CREATE TABLE t (o text PRIMARY KEY, n int, d int) WITH (tidemark.owner_column = o); INSERT INTO t VALUES ('G', 0, 1)")
     seconds_until_write(sites["B"], "INSERT INTO t VALUES ('B', 0, 0)", 20)
     first = tidemark(folder, "each", RAISE)
     if "not done at B." not in first.stderr:

@@ -227,12 +227,12 @@ impl Statement<'_> {
         changed(self.context.session.settings.as_deref(), "check_function_bodies") != Some("off")
     }
 
-    /// The value of [`TEXT_KEYS_NAME_OWNERS`] for this statement.
-    fn text_names_owner(&self, catalog: &mut Catalog) -> Result<bool> {
+    /// The value of [`TEXT_KEYS_NAME_OWNERS`] for this statement, if it has been set.
+    fn text_names_owner(&self, catalog: &mut Catalog) -> Result<Option<bool>> {
         let (session, rules) = (&self.context.session, catalog.text_key_rules()?);
         let own = changed(session.settings.as_deref(), TEXT_KEYS_NAME_OWNERS).map(|value| value == "on");
         let stored = |name: &str| rules.iter().find(|(role, _)| role == name).map(|&(_, value)| value);
-        Ok(own.or(stored(session.user.as_deref().unwrap_or(self.engine.founder()))).or(stored("")).unwrap_or(true))
+        Ok(own.or(stored(session.user.as_deref().unwrap_or(self.engine.founder()))).or(stored("")))
     }
 }
 

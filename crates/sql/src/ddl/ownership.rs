@@ -4,7 +4,7 @@
 //! one, which always names its home site, and a table without a primary key gets an internal row id.
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId};
+use tidemark_base::{Format, Fragment, LayoutId};
 use tidemark_value::{Modifier, Type, key};
 
 use super::{Statement, proof};
@@ -59,11 +59,14 @@ impl Ownership {
     }
 
     /// For a new table that declares neither. `text_names_owner` is the setting of that name.
-    pub fn by_default(table: &Table, primary_key: &[usize], text_names_owner: bool, catalog: &Catalog) -> Self {
+    pub fn by_default(table: &Table, primary_key: &[usize], text_names_owner: Option<bool>, catalog: &Catalog) -> Self {
         let placement = catalog.access.placement();
         if let Some(home) = placement.home_of(&table.name) {
             return Self::Home(home.to_owned());
         }
+        // With the owner as its whole key, a table has one row for each site. A lone text is far more often an id.
+        let text_names_owner =
+            text_names_owner.unwrap_or(primary_key.len() > 1 || catalog.access.format() < Format::TWELVE);
         let is_listed = placement.lists_owners_of(&table.name);
         match primary_key.first().map(|&first| (first, table.columns[first].of)) {
             Some((first, of)) if is_listed && is_string(of) || text_names_owner && of == Type::Text => {

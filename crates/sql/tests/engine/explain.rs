@@ -98,9 +98,9 @@ Lane: the only one
 #[test]
 fn it_names_the_lane_and_what_keeps_a_write_from_being_local() {
     let mut database = Database::new(
-    "CREATE TABLE berth_plans (port text PRIMARY KEY, berth int);
-         CREATE TABLE sailings (port text PRIMARY KEY, capacity int, free int);
-         CREATE TABLE bookings (port text PRIMARY KEY, n int);
+    "CREATE TABLE berth_plans (port text PRIMARY KEY, berth int) WITH (tidemark.owner_column = port);
+         CREATE TABLE sailings (port text PRIMARY KEY, capacity int, free int) WITH (tidemark.owner_column = port);
+         CREATE TABLE bookings (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port);
          CREATE FUNCTION fits(at text, n int) RETURNS boolean LANGUAGE sql AS 'SELECT free >= n FROM sailings WHERE port = at'",
 );
     let has_room = Summary::from_iter([(1, Detail::Clamped { low: 0, high: 1 })]);

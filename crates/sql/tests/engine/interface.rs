@@ -153,7 +153,7 @@ fn notices_and_errors_say_what_happened() {
 
 #[test]
 fn ddl_writes_only_what_it_names_and_keys_can_be_put_in_words() {
-    let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY)");
+    let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
     database.execute(TABLE, &[]).unwrap();
     database.execute("INSERT INTO t VALUES ('AE1', 5)", &[]).unwrap();
     let keys = database.memory.uncommitted_keys();

@@ -209,7 +209,7 @@ fn memory_is_bounded() {
 #[test]
 fn values_that_nothing_collects_are_bounded_too() {
     let mut database = Database::new(
-        "CREATE TABLE t (port text PRIMARY KEY, big text); INSERT INTO t VALUES ('SGSIN', repeat('x', 20000000));
+        "CREATE TABLE t (port text PRIMARY KEY, big text) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('SGSIN', repeat('x', 20000000));
          CREATE FUNCTION deeper(x text) RETURNS int LANGUAGE sql AS $$ SELECT deeper(x || 'x') $$",
     );
     for query in [

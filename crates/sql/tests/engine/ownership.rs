@@ -15,7 +15,8 @@ impl Database {
 #[test]
 fn a_table_has_an_owner_column_by_its_text_key_by_the_cluster_file_or_by_saying_so() {
     for (definition, has_owner) in [
-        ("t (k text PRIMARY KEY)", true),
+        ("t (k text PRIMARY KEY)", false),
+        ("t (k text, n int DEFAULT 1, PRIMARY KEY (k, n))", true),
         ("t (k varchar(9) PRIMARY KEY)", false),
         ("t (k text)", false),
         ("t (k text); ALTER TABLE t ADD PRIMARY KEY (k)", false),
@@ -153,7 +154,7 @@ fn nothing_makes_a_sequence_repeat_an_id_that_rests_on_it() {
 fn a_key_sets_only_the_columns_that_it_lists_once_every_node_knows_how() {
     let mut database = Database::new("CREATE TABLE p (port text, id int, PRIMARY KEY (port, id))");
     let key = "FOREIGN KEY (port, p) REFERENCES p(port, id) ON UPDATE CASCADE ON DELETE SET NULL (p) DEFERRABLE";
-    let create = format!("CREATE TABLE c (port text PRIMARY KEY, p int, {key})");
+    let create = format!("CREATE TABLE c (port text PRIMARY KEY, p int, {key}) WITH (tidemark.owner_column = port)");
     database.memory.format = tidemark_base::Format(10);
     assert_eq!(database.answer(&create), "0A000");
     database.memory.format = tidemark_base::Format::ELEVEN;

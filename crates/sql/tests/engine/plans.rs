@@ -9,7 +9,7 @@ use crate::database::{Database, context};
 fn a_plan_is_not_used_on_another_schema_that_has_the_same_positions() {
     let schema = |fee| {
         format!(
-            "CREATE TABLE t (port text PRIMARY KEY, n int DEFAULT {fee});
+            "CREATE TABLE t (port text PRIMARY KEY, n int DEFAULT {fee}) WITH (tidemark.owner_column = port);
              CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT {fee}'"
         )
     };
@@ -43,8 +43,9 @@ fn a_real_and_a_padded_parameter_mean_what_they_do_in_postgres() {
         (PADDED, " a  ", "SELECT length($1)", "2"),
     ];
     for (oid, parameter, text, expected) in cases {
-        let mut database =
-            Database::new("CREATE TABLE t (port text PRIMARY KEY, n numeric); INSERT INTO t VALUES ('SGSIN', 1)");
+        let mut database = Database::new(
+            "CREATE TABLE t (port text PRIMARY KEY, n numeric) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('SGSIN', 1)",
+        );
         let (of, value) =
             (Type::from_oid(oid).unwrap(), wire::read_parameter(oid, false, parameter.as_bytes()).unwrap());
         let answer = database.transaction(|database| {
@@ -59,7 +60,7 @@ fn a_real_and_a_padded_parameter_mean_what_they_do_in_postgres() {
 fn a_function_that_would_capture_a_stored_call_is_refused() {
     let mut database = Database::new(
         "CREATE FUNCTION ok(i bigint) RETURNS boolean LANGUAGE sql AS 'SELECT i > 0';
-         CREATE TABLE t (port text PRIMARY KEY, n int CHECK (OK(n)), m numeric DEFAULT round(1::smallint))",
+         CREATE TABLE t (port text PRIMARY KEY, n int CHECK (OK(n)), m numeric DEFAULT round(1::smallint)) WITH (tidemark.owner_column = port)",
     );
     let create = |head: &str| format!("CREATE FUNCTION {head} RETURNS boolean LANGUAGE sql AS 'SELECT true'");
     for head in ["ok(i int)", "ok(i bigint, j int DEFAULT 1)", "round(i smallint)"] {

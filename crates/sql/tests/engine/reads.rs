@@ -9,7 +9,7 @@ use crate::database::Database;
 fn three_owners() -> Database {
     let mut database = Database::new(
         "CREATE TABLE copied (port text, a int, b int, n int, PRIMARY KEY (port, a, b));
-         CREATE TABLE private (port text PRIMARY KEY, n int)",
+         CREATE TABLE private (port text PRIMARY KEY, n int) WITH (tidemark.owner_column = port)",
     );
     for port in ["BEANR", "NLRTM", "SGSIN"] {
         let rows = format!("INSERT INTO copied SELECT '{port}', i / 10, i % 10, i FROM generate_series(0, 99) i");
@@ -189,7 +189,8 @@ fn seeks_give_the_answers_of_full_scans() {
 #[test]
 fn a_change_of_columns_ends_cursors_from_format_11_on() {
     for format in [10, 11] {
-        let mut database = Database::new("CREATE TABLE t (port text PRIMARY KEY, a int, b int)");
+        let mut database =
+            Database::new("CREATE TABLE t (port text PRIMARY KEY, a int, b int) WITH (tidemark.owner_column = port)");
         database.memory.format = tidemark_base::Format(format);
         for change in ["ADD c int DEFAULT 1", "DROP a", "RENAME b TO d"] {
             let cursor = "SELECT tidemark.feed_cursor('t', 'SGSIN')";
@@ -217,7 +218,8 @@ fn a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise() {
         ("varchar(4)", "DRY", Some("text"), false),
         ("int", "1", Some("bigint"), false),
     ] {
-        let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY)");
+        let mut database =
+            Database::new("CREATE TABLE other (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
         database.memory.format = tidemark_base::Format(if wider.is_some() { 11 } else { 10 });
         database.run(&format!("CREATE TABLE t (port text, k {of}, PRIMARY KEY (port, k))")).unwrap();
         database.run(&format!("INSERT INTO t VALUES ('SGSIN', '{value}')")).unwrap();
@@ -236,7 +238,7 @@ fn a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise() {
 
 #[test]
 fn a_backup_spells_out_a_nan_only_once_no_node_can_go_back() {
-    let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY)");
+    let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
     for (format, text) in [(10, "NaN"), (11, "NaN(0x7a2)")] {
         database.memory.format = tidemark_base::Format(format);
         assert_eq!(database.answer("SELECT tidemark.exact_text('NaN(0x7a2)'::float8)"), text);

@@ -194,8 +194,8 @@ fn a_hit_on_a_primary_key_without_the_owner_is_complete() {
 #[test]
 fn writes_follow_the_scope_and_constraints_do_not() {
     let mut database = ports();
-    let schema = "CREATE TABLE checked (port text PRIMARY KEY CHECK (total() < 5));
-         CREATE TABLE child (port text PRIMARY KEY, dest text, id int, FOREIGN KEY (dest, id) REFERENCES copied)";
+    let schema = "CREATE TABLE checked (port text PRIMARY KEY CHECK (total() < 5)) WITH (tidemark.owner_column = port);
+         CREATE TABLE child (port text PRIMARY KEY, dest text, id int, FOREIGN KEY (dest, id) REFERENCES copied) WITH (tidemark.owner_column = port)";
     database.run(schema).unwrap();
     let cases = "
         - 1;4 1;4 UPDATE private SET n = n RETURNING n
@@ -217,11 +217,13 @@ fn writes_follow_the_scope_and_constraints_do_not() {
 #[test]
 fn values_outside_the_scope_cannot_be_dropped() {
     let mut database = ports();
-    database.run("CREATE SCHEMA old; CREATE TABLE old.t (port text PRIMARY KEY)").unwrap();
+    database
+        .run("CREATE SCHEMA old; CREATE TABLE old.t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)")
+        .unwrap();
     for drop in ["ALTER TABLE private DROP COLUMN n", "DROP TABLE private", "DROP SCHEMA old CASCADE"] {
         assert_eq!([Own, Held, All].map(|scope| under(&mut database, scope, drop)), [REFUSED, REFUSED, ""], "{drop}");
     }
-    let harmless = "DROP VIEW seen; DROP TABLE homed; CREATE TABLE t (port text PRIMARY KEY); DROP TABLE t;
+    let harmless = "DROP VIEW seen; DROP TABLE homed; CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port); DROP TABLE t;
         ALTER TABLE copied ADD COLUMN x int; ALTER TABLE copied DROP COLUMN x";
     assert_eq!(under(&mut database, Own, harmless), "");
     database.memory.copy_from([&["BEANR", "NLRTM", "USLAX"]; 3]);

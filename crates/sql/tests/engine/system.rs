@@ -34,7 +34,7 @@ fn every_table_can_be_read_whole_and_none_written() {
 /// `tidemark backup` compares this digest between the sites.
 #[test]
 fn the_catalogs_digest_tells_a_table_from_one_that_was_made_anew_in_its_place() {
-    let make = "CREATE TABLE t (port text PRIMARY KEY)";
+    let make = "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)";
     let mut database = Database::new(make);
     let mut look = |change: &str| {
         database.run(change).unwrap();

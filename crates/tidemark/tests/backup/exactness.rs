@@ -134,8 +134,8 @@ fn a_backup_that_its_own_release_could_not_restore_comes_back() {
 #[test]
 fn a_restore_goes_on_past_whatever_is_rejected_and_names_it() {
     let schema = "CREATE TABLE a (port text, id int, code int, PRIMARY KEY (port, id), UNIQUE (port, code));
-        CREATE TABLE b (port text PRIMARY KEY, id int, FOREIGN KEY (port, id) REFERENCES a);
-        CREATE TABLE c (port text PRIMARY KEY, gone uuid); CREATE SEQUENCE s CACHE 77; CREATE VIEW v AS SELECT id FROM a;
+        CREATE TABLE b (port text PRIMARY KEY, id int, FOREIGN KEY (port, id) REFERENCES a) WITH (tidemark.owner_column = port);
+        CREATE TABLE c (port text PRIMARY KEY, gone uuid) WITH (tidemark.owner_column = port); CREATE SEQUENCE s CACHE 77; CREATE VIEW v AS SELECT id FROM a;
         INSERT INTO a SELECT 'A', n, 100 + n FROM generate_series(1, 9) n; INSERT INTO b VALUES ('A', 5);
         CREATE ROLE desk; GRANT SELECT ON a TO desk";
     let (old, new) = (Cluster::start(ONE_SITE, schema), Cluster::start(ONE_SITE, ""));
@@ -191,7 +191,10 @@ fn a_backup_with_a_row_that_cannot_be_restored_is_kept_but_not_called_saved() {
 
 #[test]
 fn a_backup_that_fails_spares_one_that_has_taken_the_place_of_its_folder() {
-    let cluster = Cluster::start(TWO_SITES, "CREATE TABLE t (port text PRIMARY KEY); INSERT INTO t VALUES ('A')");
+    let cluster = Cluster::start(
+        TWO_SITES,
+        "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port); INSERT INTO t VALUES ('A')",
+    );
     cluster.run("backup good");
     cluster.run("fault pause B-1");
     let mut failing = cluster.command("backup nightly").spawn().unwrap();
@@ -205,7 +208,8 @@ fn a_backup_that_fails_spares_one_that_has_taken_the_place_of_its_folder() {
 
 #[test]
 fn sites_that_dump_the_same_text_from_other_catalogs_are_not_backed_up_together() {
-    let cluster = Cluster::start(THREE_SITES, "CREATE TABLE t (port text PRIMARY KEY)");
+    let cluster =
+        Cluster::start(THREE_SITES, "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
     cluster.run("backup before");
     cluster.run("fault partition A,B C");
     // A change to a table would be refused in the cut.
@@ -224,7 +228,7 @@ fn a_lost_site_gets_back_rows_whose_parents_come_later_and_a_backup_says_what_is
     write_once(&cluster, "B", "INSERT INTO staff VALUES ('B', 1, 2, repeat('x', 1100000)), ('B', 2, NULL, '')");
     write_once(&cluster, "B", "INSERT INTO tags DEFAULT VALUES");
     cluster.run("backup saved");
-    write_once(&cluster, "A", "CREATE TABLE later (port text PRIMARY KEY)");
+    write_once(&cluster, "A", "CREATE TABLE later (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
     cluster.run("fault kill B");
     cluster.run("retire B --heir A --yes --lost --backup saved");
     assert_eq!(ask(&cluster, "A", "SELECT count(*) FROM staff, tags"), "2");
@@ -239,7 +243,7 @@ fn an_older_backups_foreign_keys_protect_the_parents_that_other_owners_refer_to(
     let schema = "CREATE TABLE by_port (port text, id int, PRIMARY KEY (port, id)); INSERT INTO by_port VALUES ('A', 1);
         CREATE TABLE by_id (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port');
         INSERT INTO by_id DEFAULT VALUES;
-        CREATE TABLE child (port text PRIMARY KEY, p text, id int REFERENCES by_id, FOREIGN KEY (p, id) REFERENCES by_port)";
+        CREATE TABLE child (port text PRIMARY KEY, p text, id int REFERENCES by_id, FOREIGN KEY (p, id) REFERENCES by_port) WITH (tidemark.owner_column = port)";
     let old = Cluster::start(&format!("{TWO_SITES}{copies}"), schema);
     write_once(&old, "B", "INSERT INTO child VALUES ('B', 'A', 1)");
     old.run("backup saved");
@@ -254,7 +258,8 @@ fn an_older_backups_foreign_keys_protect_the_parents_that_other_owners_refer_to(
 
 #[test]
 fn a_cluster_refuses_the_backup_of_a_program_that_knows_less_than_it_holds() {
-    let cluster = Cluster::start(ONE_SITE, "CREATE TABLE t (port text PRIMARY KEY)");
+    let cluster =
+        Cluster::start(ONE_SITE, "CREATE TABLE t (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
     let dump_after = |greeting: &str| {
         let position = cluster.try_sql("A", "SELECT FROM t; SHOW tidemark.position")?;
         let tables = "SELECT name FROM tidemark.schema_dump WHERE kind = 'table'";

@@ -198,7 +198,10 @@ fn a_backup_from_the_first_release_restores() {
     assert_eq!(ask("INSERT INTO bookings VALUES ('A', 4, 7, 'z') RETURNING fee, late, made IS NULL"), "5|t|f");
     assert_eq!(ask("INSERT INTO bookings VALUES ('A', 5, 8, 'w')"), "23514");
     assert_eq!(ask("SELECT orphan()"), "42P01");
-    assert_eq!(ask("CREATE TABLE gone (port text PRIMARY KEY); SELECT orphan()"), "0");
+    assert_eq!(
+        ask("CREATE TABLE gone (port text PRIMARY KEY) WITH (tidemark.owner_column = port); SELECT orphan()"),
+        "0"
+    );
     let as_desk = format!("postgresql://desk:secret@{}", new.dsn("A").split_once('@').unwrap().1);
     eventually(|| Client::connect(&as_desk, NoTls).map(drop), Result::is_ok).unwrap();
 }

@@ -52,7 +52,10 @@ fn a_stolen_node_s_key_is_shut_out_under_load_with_no_booking_refused() {
     let rest = "[links]\nA = { B = 10 }\n[copies.totals]\nA = ['B']\nB = ['A']\n[settings]\norder = ['A', 'B']\nadmin_sites = ['A']\nlanes = 'off'\n";
     let cluster = deployed(&[("A", 21061..21064), ("B", 21064..21067)], rest);
     let mut machines = Vec::from(["A-1", "A-2", "A-3", "B-1", "B-2", "B-3"].map(|name| Machine::start(&cluster, name)));
-    make_roles(&cluster, "CREATE TABLE totals (owner text PRIMARY KEY, total bigint);");
+    make_roles(
+        &cluster,
+        "CREATE TABLE totals (owner text PRIMARY KEY, total bigint) WITH (tidemark.owner_column = owner);",
+    );
     for site in ["A", "B"] {
         let insert = format!("INSERT INTO totals VALUES ('{site}', 0) ON CONFLICT DO NOTHING; SELECT 1");
         await_value(&terminal(&cluster, site), &insert, "1");
@@ -135,7 +138,10 @@ fn terminals_change_no_schema_and_a_password_alone_makes_no_administrator() {
     Cluster::new(&file_of(&sites, links), "").check_fails(DEPLOY, "has no `admin_sites`");
     let cluster = deployed(&sites, &format!("{links}[settings]\nadmin_sites = ['A']\n"));
     let machines = ["A-1", "B-1"].map(|name| Machine::start(&cluster, name));
-    make_roles(&cluster, "CREATE TABLE t (owner text PRIMARY KEY); CREATE USER chief PASSWORD 'secret' SUPERUSER;");
+    make_roles(
+        &cluster,
+        "CREATE TABLE t (owner text PRIMARY KEY) WITH (tidemark.owner_column = owner); CREATE USER chief PASSWORD 'secret' SUPERUSER;",
+    );
     let refusal = |target: &Target, sql| value(target, sql).unwrap_err().code().to_owned();
     let a = terminal(&cluster, "A");
     await_value(&terminal(&cluster, "B"), "SELECT 1", "1");

@@ -165,7 +165,10 @@ fn writing() -> Vec<(&'static str, String)> {
         ("long error", format!("INSERT INTO small VALUES ('A', 'x', {LARGE}::bigint)")),
         (
             "schema change",
-            format!("CREATE TABLE wide (port text PRIMARY KEY, {})", list("CHECK (port > '#')", ",", 9000)),
+            format!(
+                "CREATE TABLE wide (port text PRIMARY KEY, {}) WITH (tidemark.owner_column = port)",
+                list("CHECK (port > '#')", ",", 9000)
+            ),
         ),
     ]
 }

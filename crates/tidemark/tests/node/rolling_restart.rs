@@ -21,7 +21,8 @@ struct Tally {
 #[tokio::test]
 async fn a_rolling_restart_under_load_loses_no_transaction_and_repeats_none() {
     let mut site = Site::serving(3, &[]).await;
-    site.write(0, "CREATE TABLE totals (owner text PRIMARY KEY, total integer)").await;
+    site.write(0, "CREATE TABLE totals (owner text PRIMARY KEY, total integer) WITH (tidemark.owner_column = owner)")
+        .await;
     site.write(0, "INSERT INTO totals VALUES ('A', 0)").await;
     let (tally, urls) = (Arc::<Tally>::default(), [0, 1, 2].map(|node| site.url(node)));
     let writers: JoinSet<_> = (0..WRITERS).map(|writer| write(writer, urls.clone(), tally.clone())).collect();

@@ -57,8 +57,9 @@ fn the_rule_for_text_keys_is_turned_off_for_a_session_a_role_or_all() {
     let (cluster, mut wire, _) = start();
     let mut migrator = log_in_as(&cluster, "A", "migrator", "tidemark_admin");
     let accepts_any_key = |wire: &mut Wire| {
-        let replies =
-            wire.query("BEGIN; CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES ('ckx1')").replies();
+        let replies = wire
+            .query("BEGIN; CREATE TABLE t (id text, n int, PRIMARY KEY (id, n)); INSERT INTO t VALUES ('ckx1', 1)")
+            .replies();
         let is_accepted = replies.ends_with("open");
         assert!(is_accepted || wire.error[&'H'].contains("tidemark.text_keys_name_owners"), "{replies}");
         wire.check("ROLLBACK", "ROLLBACK; idle");
@@ -72,6 +73,22 @@ fn the_rule_for_text_keys_is_turned_off_for_a_session_a_role_or_all() {
     ] {
         assert!(!wire.query(change).replies().contains('!'));
         assert_eq!([accepts_any_key(&mut wire), accepts_any_key(&mut migrator)], expected, "{change}");
+    }
+}
+
+#[test]
+fn a_key_of_one_text_column_is_an_id_unless_something_says_otherwise() {
+    let (_cluster, mut wire, _) = start();
+    for (setting, option, is_id) in [
+        ("", "", true),
+        ("", "WITH (tidemark.owner_column = 'id')", false),
+        ("SET LOCAL tidemark.text_keys_name_owners = on;", "", false),
+    ] {
+        let query =
+            format!("BEGIN; {setting} CREATE TABLE t (id text PRIMARY KEY) {option}; INSERT INTO t VALUES ('ckx1')");
+        let replies = wire.query(&query).replies();
+        assert!(if is_id { replies.ends_with("open") } else { replies.contains("!42501") }, "{query}: {replies}");
+        wire.check("ROLLBACK", "ROLLBACK; idle");
     }
 }
 

@@ -11,8 +11,8 @@ const CLUSTER: &str = r#"
     settings.order = ["A", "B", "C"]
 "#;
 const SCHEMA: &str = "
-    CREATE TABLE plans (port text PRIMARY KEY, open boolean);
-    CREATE TABLE sailings (port text PRIMARY KEY, free integer);";
+    CREATE TABLE plans (port text PRIMARY KEY, open boolean) WITH (tidemark.owner_column = port);
+    CREATE TABLE sailings (port text PRIMARY KEY, free integer) WITH (tidemark.owner_column = port);";
 const SELL: &str = "UPDATE sailings SET free = free - 1 WHERE port = 'C'";
 
 #[test]

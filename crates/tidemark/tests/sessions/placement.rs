@@ -52,7 +52,11 @@ fn a_cycle_is_closed_a_site_joins_and_a_copy_is_dropped() {
     cluster.await_rows("D", "SELECT id FROM rates ORDER BY id", "1\n2");
     cluster.save_note("D", 3);
     cluster.await_notes("C", "D", &[3]);
-    cluster.await_rows("D", "CREATE TABLE IF NOT EXISTS made_at_d (owner text PRIMARY KEY)", "");
+    cluster.await_rows(
+        "D",
+        "CREATE TABLE IF NOT EXISTS made_at_d (owner text PRIMARY KEY) WITH (tidemark.owner_column = owner)",
+        "",
+    );
 
     let smaller = larger.replace("C = [\"A\"]\n", "");
     assert!(apply(&cluster, &smaller).contains("Drop the copy of C's rows of notes at A."));

@@ -15,7 +15,7 @@ const SITES: &str = "
 ";
 const SCHEMA: &str = "
     CREATE TABLE slots (port text, id int, price int, PRIMARY KEY (port, id));
-    CREATE TABLE plans (port text PRIMARY KEY);
+    CREATE TABLE plans (port text PRIMARY KEY) WITH (tidemark.owner_column = port);
     CREATE TABLE rates (id int PRIMARY KEY, cents int);
     INSERT INTO rates VALUES (1, 100);
     CREATE VIEW priced AS SELECT * FROM slots;
@@ -117,7 +117,7 @@ fn each_writes_every_owners_rows_once() {
     };
     cluster.await_rows(
         "A",
-        "CREATE TABLE IF NOT EXISTS fares (port text PRIMARY KEY, cents int CHECK (cents < 900))",
+        "CREATE TABLE IF NOT EXISTS fares (port text PRIMARY KEY, cents int CHECK (cents < 900)) WITH (tidemark.owner_column = port)",
         "",
     );
     check("INSERT INTO fares SELECT port, price * 100 FROM slots", "A, for A, G: INSERT 0 2\nB, for B: INSERT 0 1");
