@@ -21,6 +21,7 @@ mod plan;
 mod plan_spec;
 mod position;
 mod provenance;
+pub mod repair;
 mod retirement;
 mod scope;
 mod scratch;

@@ -2,10 +2,12 @@
 
 use std::io;
 
-use tidemark_base::NodeId;
 use tidemark_base::encoding::Decodable;
+use tidemark_base::repair::patience;
+use tidemark_base::{Moment, NodeId};
 
 use super::frame::{self, Source};
+use super::timeouts;
 use super::wire::{READ_BYTES, Wire};
 use crate::poller::{Poller, Token};
 
@@ -24,13 +26,30 @@ pub struct Connection {
     written: usize,
     /// Whether the socket was full, so that the poller is watching for room.
     is_watched: bool,
+    /// When it was last written, unless it is only [kept ready](timeouts).
+    used_at: Option<Moment>,
 }
 
 impl Connection {
     pub fn new(peer: NodeId, source: Source, token: Token, wire: Wire, poller: &Poller) -> io::Result<Self> {
         wire.socket.set_nonblocking(true)?;
         poller.add(&wire.socket, token)?;
-        Ok(Self { peer, source, token, wire, input: Vec::new(), output: Vec::new(), written: 0, is_watched: false })
+        if matches!(source, Source::OwnSite) {
+            timeouts::set_patience((&wire.socket).into(), patience(wire.round_trip))?;
+        } else {
+            timeouts::probe_seldom((&wire.socket).into())?;
+            timeouts::set_patience((&wire.socket).into(), timeouts::IDLE_PATIENCE)?;
+        }
+        let (input, output) = Default::default();
+        Ok(Self { peer, source, token, wire, input, output, written: 0, is_watched: false, used_at: None })
+    }
+
+    pub fn relax_if_idle(&mut self, now: Moment) {
+        let is_idle = |at: &mut Moment| now.since(*at) >= timeouts::IDLE_AFTER;
+        if matches!(self.source, Source::OtherSite) && self.used_at.take_if(is_idle).is_some() {
+            // A socket that refuses this is broken, which the next read shows.
+            let _ = timeouts::set_patience((&self.wire.socket).into(), timeouts::IDLE_PATIENCE);
+        }
     }
 
     pub fn wire(&self) -> &Wire {
@@ -77,9 +96,12 @@ impl Connection {
     }
 
     /// Writes once, if there is anything to write. Returns the number of bytes.
-    pub fn flush(&mut self, poller: &Poller) -> io::Result<usize> {
+    pub fn flush(&mut self, now: Moment, poller: &Poller) -> io::Result<usize> {
         if !self.has_unsent() {
             return Ok(0);
+        }
+        if self.used_at.replace(now).is_none() {
+            timeouts::set_patience((&self.wire.socket).into(), patience(self.wire.round_trip))?;
         }
         let (taken, sent) = self.wire.send(&self.output[self.written..])?;
         self.written += taken;

@@ -4,11 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_base::Moment;
+use tidemark_base::repair::{Backoff, Budget};
 
 use crate::poller::Token;
 
-const BACKOFF_MIN: Duration = Duration::from_millis(20);
-const BACKOFF_MAX: Duration = Duration::from_millis(250);
+/// It stays short, since a port that has just returned should not wait. What bounds the dials is the budget for all links together.
+const REDIALS: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(280));
+/// A frame that has waited this long for a connection has been sent again since, if it still matters.
+const WAIT_MAX: Duration = Duration::from_millis(1500);
 
 /// A call that brings nothing for this long after it was first sent on is not to be relied on. Until then silence is no sign: most
 /// connections between sites are only kept ready.
@@ -17,7 +20,6 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// Delayed frames are released on a grid this fine, in microseconds, so that those for several peers share a wake-up.
 const RELEASE_GRID: u64 = 200;
 
-#[derive(Default)]
 pub struct Link {
     /// Frames go out on this one: the newest, whichever end dialed it, unless that has stayed silent.
     pub sending: Option<Token>,
@@ -27,7 +29,7 @@ pub struct Link {
     doubt: Option<Doubt>,
     is_dialing: bool,
     redial_at: Moment,
-    backoff: Duration,
+    backoff: Backoff,
     /// Frames that wait for an injected delay or for a connection, each with the moment from which its delay counts.
     held: VecDeque<(Moment, Vec<u8>)>,
     held_bytes: usize,
@@ -40,6 +42,24 @@ struct Doubt {
     /// `None` until something is sent.
     until: Option<Moment>,
     has_previous_spoken: bool,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            sending: None,
+            previous: None,
+            doubt: None,
+            is_dialing: false,
+            redial_at: Moment(0),
+            backoff: REDIALS,
+            held: VecDeque::new(),
+            held_bytes: 0,
+            bytes_sent: 0,
+            bytes_received: 0,
+            messages_dropped: 0,
+        }
+    }
 }
 
 impl Link {
@@ -64,6 +84,13 @@ impl Link {
         let (_, frame) = self.held.pop_front()?;
         self.held_bytes -= frame.len();
         Some(frame)
+    }
+
+    /// While there is no connection. A dial may take long, and the line that it finds may be thin.
+    pub fn drop_stale(&mut self, now: Moment, delay: Duration) {
+        while self.release(now, delay + WAIT_MAX).is_some() {
+            self.messages_dropped += 1;
+        }
     }
 
     /// Returns how many frames there were.
@@ -91,7 +118,8 @@ impl Link {
 
     /// Returns a connection that is now too old to keep.
     pub fn connected(&mut self, token: Token) -> Option<Token> {
-        (self.is_dialing, self.backoff, self.doubt) = (false, Duration::ZERO, None);
+        (self.is_dialing, self.doubt) = (false, None);
+        self.backoff.reset();
         let superseded = self.sending.replace(token)?;
         self.previous.replace(superseded)
     }
@@ -133,9 +161,9 @@ impl Link {
     }
 
     /// After a dial has failed or the connection has broken. What was held is dropped: it would only arrive stale.
-    pub fn rest(&mut self, now: Moment) {
-        self.backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
-        (self.sending, self.is_dialing, self.redial_at) = (None, false, now + self.backoff);
+    pub fn rest(&mut self, now: Moment, budget: Option<&mut Budget>) {
+        let redial_at = self.backoff.pause(now).max(budget.map_or(now, |budget| budget.reserve(now)));
+        (self.sending, self.is_dialing, self.redial_at) = (None, false, redial_at);
         self.doubt = None;
         self.messages_dropped += self.drop_held();
     }

@@ -16,6 +16,7 @@ mod network_tests;
 mod snapshot;
 mod sockets;
 mod switchboard;
+mod timeouts;
 mod wire;
 
 pub use injector::Injector;

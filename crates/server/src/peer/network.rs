@@ -14,6 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use tidemark_base::encoding::{Decodable, Encodable};
+use tidemark_base::repair::Budget;
 use tidemark_base::{Moment, NodeId, Plan, SiteId};
 use tidemark_core::Patience;
 use tracing::{debug, info, warn};
@@ -35,6 +36,8 @@ const BULK_BYTES: usize = 16 << 10;
 /// For each peer. Both ends may call again at once, as when they get new certificates.
 const DISPLACED_MAX: usize = 2;
 const NEIGHBOURS_INTERVAL: Duration = Duration::from_secs(2);
+/// For all the links to other sites. The first dial of each is free, and so are those within the site, on which its majority depends.
+const REDIALS: Budget = Budget::new(256, Duration::from_millis(10));
 
 #[derive(Debug, PartialEq)]
 pub enum Arrival<M> {
@@ -67,6 +70,7 @@ pub struct Network {
     /// The nodes of neighbouring sites, and when next to dial those that have no connection.
     neighbours: Vec<NodeId>,
     neighbours_due: Moment,
+    redials: Budget,
     /// The sites with which there may be no connection.
     removed: Vec<SiteId>,
 }
@@ -86,6 +90,7 @@ impl Network {
         let mut network = Self {
             neighbours: Vec::new(),
             neighbours_due: Moment(0),
+            redials: REDIALS,
             removed: Vec::new(),
             config,
             sockets: Sockets::new(poller)?,
@@ -204,13 +209,16 @@ impl Network {
                 while let Some(frame) = link.release(now, delay) {
                     connection.push_frame(frame);
                 }
-            } else if link.start_dialing(now) {
-                dial(peer);
+            } else {
+                link.drop_stale(now, delay);
+                if link.start_dialing(now) {
+                    dial(peer);
+                }
             }
             let (mut queued_bytes, mut is_settled) = (link.held_bytes(), link.is_settled());
             for token in link.sending.into_iter().chain(link.previous) {
                 let Some(connection) = self.connections.get_mut(&token) else { continue };
-                match connection.flush(self.sockets.poller(connection.source)) {
+                match connection.flush(now, self.sockets.poller(connection.source)) {
                     Ok(sent) => link.bytes_sent += sent as u64,
                     Err(error) => broken.push((token, error)),
                 }
@@ -237,6 +245,7 @@ impl Network {
             self.connections.remove(&token);
         }
         self.close_replaced(now);
+        self.connections.values_mut().for_each(|connection| connection.relax_if_idle(now));
         for &peer in self.neighbours.iter().filter(|&&peer| !self.faults.cuts_to(peer)) {
             if self.links.entry(peer).or_default().start_dialing(now) {
                 dial(peer);
@@ -336,7 +345,7 @@ impl Network {
     pub fn dial_failed(&mut self, now: Moment, peer: NodeId) {
         // The peer may have got through to us meanwhile.
         if let Some(link) = self.links.get_mut(&peer).filter(|link| link.sending.is_none()) {
-            link.rest(now);
+            link.rest(now, (peer.site != self.config.node.site).then_some(&mut self.redials));
         }
     }
 
@@ -405,7 +414,7 @@ impl Network {
             return;
         }
         info!(peer = self.config.name_of(peer), %error, "lost the connection");
-        link.rest(now);
+        link.rest(now, (peer.site != self.config.node.site).then_some(&mut self.redials));
         let by_peer =
             matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe);
         if by_peer && peer.site == self.config.node.site && !self.faults.cuts_from(peer) {

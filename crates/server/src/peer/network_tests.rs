@@ -183,6 +183,50 @@ fn a_peer_is_dialed_once_and_again_only_after_a_rest() {
 }
 
 #[test]
+fn a_thousand_unreachable_nodes_are_redialed_within_one_budget_and_each_in_its_turn() {
+    let (mut near, member) = (End::new("A-1"), End::new("A-2").node);
+    let far = Vec::from_iter((2..1002).map(|site| NodeId { site: tidemark_base::SiteId(site), member: 0 }));
+    let mut dials = std::collections::BTreeMap::<NodeId, usize>::new();
+    for now in (0..20_000).step_by(100).map(at) {
+        far.iter().chain([&member]).for_each(|&peer| near.network.send(now, peer, &ByteVec::from(vec![])));
+        for peer in near.flush(now) {
+            *dials.entry(peer).or_default() += 1;
+            near.network.dial_failed(now, peer);
+        }
+    }
+    assert!(dials.remove(&member) > Some(60), "a member waits for no other site");
+    assert!(dials.values().sum::<usize>() <= 1000 + 256 + 2000, "{}", dials.values().sum::<usize>());
+    assert!(dials.values().all(|&count| count >= 2));
+}
+
+#[test]
+fn what_has_waited_long_for_a_dial_is_dropped() {
+    let (mut near, mut far) = (End::new("A-1"), End::new("B-1"));
+    near.send(at(0), &far, "stale");
+    near.send(at(5000), &far, "fresh");
+    join(&mut near, &mut far);
+    near.flush(at(5001));
+    far.expect(&near, &["fresh"]);
+}
+
+#[test]
+fn the_kernel_waits_by_the_measured_round_trip_while_a_connection_is_used_and_longer_while_it_is_not() {
+    let (mut near, far) = (End::new("A-1"), End::new("B-1"));
+    let (socket, _other) = socket_pair();
+    let same = socket.try_clone().unwrap();
+    let patience = || socket2::SockRef::from(&same).tcp_user_timeout().unwrap().unwrap().as_secs();
+    let mut wire = Wire::plain(socket);
+    wire.round_trip = Duration::from_millis(1500);
+    near.network.connected(far.node, wire);
+    assert_eq!(patience(), 30);
+    near.send(at(0), &far, "hello");
+    for (now, seconds) in [(0, 7), (9000, 7), (11_000, 30)] {
+        near.network.keep_in_touch(at(now), drop);
+        assert_eq!(patience(), seconds);
+    }
+}
+
+#[test]
 fn a_restarted_peer_gets_messages_on_its_new_connection() {
     let (mut near, _powerless) = joined("A-1", "A-2");
     let mut restarted = End::new("A-2");

@@ -3,10 +3,10 @@
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use socket2::{SockRef, TcpKeepalive};
+use tidemark_base::repair::{ROUND_TRIP_MAX, patience};
 use tidemark_base::{Address, NodeId};
 use tidemark_core::{DiskError, Input, SnapshotEvent, SnapshotId};
 use tidemark_front::{Connections, Inquiry, LogThrottle, NodeReport};
@@ -19,17 +19,19 @@ use tracing::{debug, warn};
 use super::handshake::{Call, Handshake, Purpose, Retired, Rivalled, Stranger};
 use super::inquiries::{self, Respondent};
 use super::snapshot::Transfer;
-use super::{Injector, Wire};
+use super::{Injector, Wire, timeouts};
 use crate::config::Config;
 use crate::disk::Disk;
 use crate::limited_port;
 use crate::mailbox::{Event, Mailbox};
 
-/// With a few round trips on top: how long to try to connect, and how long what was sent may go unacknowledged by the
-/// peer's kernel before ours gives the connection up. That notices a lost machine with no pings of our own.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// Until it has proved who it is, the distance to a caller is not known.
-const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a dial waits for the peer's kernel to answer.
+const KNOCK_MAX: Duration = Duration::from_secs(8);
+/// TCP repeats its first packet after a second, and then ever more slowly. So a new try begins this often beside the first.
+const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
+/// For all that follows, at either end. A peer whose kernel answers is only slow or busy, and to hang up would waste its work.
+const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
+const ASKING_PAUSE: Duration = Duration::from_secs(1);
 const HANDSHAKES_MAX: usize = 128;
 const SNAPSHOTS_SENT_MAX: usize = 2;
 const INQUIRIES_ANSWERED_MAX: usize = 32;
@@ -86,7 +88,7 @@ impl Switchboard {
     pub fn dial(self: &Arc<Self>, peer: NodeId) {
         let own = self.clone();
         self.runtime.spawn(async move {
-            let connected = own.connect(peer, Purpose::Messages).await;
+            let connected = own.connect(peer, Purpose::Messages, Duration::MAX).await;
             if connected.as_ref().is_err_and(|error| error.is::<Retired>()) {
                 own.clone().ask_admin_sites();
             }
@@ -125,11 +127,11 @@ impl Switchboard {
             let sites = plan.placement.sites().filter(|&it| it != self.config.node.site && plan.may_administer(it));
             for node in Vec::from_iter(sites.flat_map(|site| plan.placement.nodes(site))) {
                 // The process ends here if it is true.
-                if let Ok(wire) = self.connect(node, Purpose::Messages).await {
+                if let Ok(wire) = self.connect(node, Purpose::Messages, self.planned_patience(node)).await {
                     drop(self.hand_to_core(node, wire, |peer, wire| Event::Connected { peer, wire }));
                 }
             }
-            tokio::time::sleep(PATIENCE).await;
+            tokio::time::sleep(ASKING_PAUSE).await;
             self.is_asking.store(false, Ordering::Relaxed);
         });
     }
@@ -141,7 +143,7 @@ impl Switchboard {
             let mailbox = own.mailbox.clone();
             let report = move |event| mailbox.post(Event::Input(Input::Snapshot(id, event)));
             let fetch = async {
-                let wire = own.connect(peer, Purpose::Snapshot).await?;
+                let wire = own.connect(peer, Purpose::Snapshot, own.planned_patience(peer)).await?;
                 let socket = wire.socket.try_clone()?;
                 let report = report.clone();
                 tokio::select! {
@@ -170,7 +172,7 @@ impl Switchboard {
                 return Ok(tokio::task::spawn_blocking(move || own.respondent.respond(inquiry)).await?);
             }
             own.check_not_cut(node)?;
-            let wire = own.connect(node, Purpose::Inquiry).await?;
+            let wire = own.connect(node, Purpose::Inquiry, own.planned_patience(node)).await?;
             tokio::task::spawn_blocking(move || inquiries::ask(wire, &inquiry)).await?
         };
         self.runtime.spawn(async move {
@@ -212,14 +214,19 @@ impl Switchboard {
         .await;
     }
 
-    async fn connect(&self, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
-        let address = self.address(peer)?;
+    /// `limit` is for a caller that has somebody else to ask.
+    async fn connect(&self, peer: NodeId, purpose: Purpose, limit: Duration) -> anyhow::Result<Wire> {
         let connect = async {
-            let socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
-            prepare(&socket)?;
-            self.handshake.call(socket, peer, purpose).await
+            let (socket, knocked) = knock(|| self.address(peer)).await?;
+            timeouts::prepare(&socket)?;
+            timeouts::set_patience((&socket).into(), KNOCK_INTERVAL + patience(self.round_trip(peer, knocked)))?;
+            let began = Instant::now();
+            let call = self.handshake.call(socket, peer, purpose);
+            let mut wire = timeout(HANDSHAKE_MAX, call).await.context("it does not say who it is")??;
+            wire.round_trip = self.round_trip(peer, knocked.min(began.elapsed() / 2));
+            Ok(wire)
         };
-        let connected = timeout(self.patience(peer), connect).await.context("it does not answer")?;
+        let connected: anyhow::Result<Wire> = timeout(limit, connect).await.context("it does not answer")?;
         // Its clients would otherwise go on selling rows that another site writes now. Its data is left as it is.
         if let Some(retired @ Retired { is_believed: true }) = connected.as_ref().err().and_then(|it| it.downcast_ref())
             && !self.is_still_counted_on(peer).await
@@ -243,13 +250,17 @@ impl Switchboard {
     }
 
     async fn identify(&self, socket: TcpStream) -> anyhow::Result<Call> {
-        prepare(&socket)?;
+        timeouts::prepare(&socket)?;
+        let began = Instant::now();
         let answer = self.handshake.answer(socket, |peer, caller| self.mailbox.is_rival(peer, caller));
-        let call = timeout(ACCEPT_TIMEOUT, answer).await.context("it does not say who it is")?;
+        let call = timeout(HANDSHAKE_MAX, answer).await.context("it does not say who it is")?;
         if let Some(&Stranger(site, keepsake)) = call.as_ref().err().and_then(|it| it.downcast_ref()) {
             self.mailbox.post(Event::Input(Input::StrangerCalled(site, keepsake)));
         }
-        call
+        let mut call = call?;
+        // One round trip for the greetings, and one for TLS.
+        call.wire.round_trip = self.round_trip(call.peer, began.elapsed() / (1 + u32::from(self.config.tls.is_some())));
+        Ok(call)
     }
 
     async fn answer(self: &Arc<Self>, Call { peer, purpose, wire }: Call) -> anyhow::Result<()> {
@@ -270,7 +281,6 @@ impl Switchboard {
     }
 
     fn hand_to_core(&self, peer: NodeId, wire: Wire, event: fn(NodeId, Wire) -> Event) -> anyhow::Result<()> {
-        SockRef::from(&wire.socket).set_tcp_user_timeout(Some(self.patience(peer)))?;
         self.config.lost_members.note_heard(peer)?;
         self.mailbox.post(event(peer, wire));
         Ok(())
@@ -287,12 +297,37 @@ impl Switchboard {
         tokio::task::spawn_blocking(work).await?
     }
 
-    fn patience(&self, peer: NodeId) -> Duration {
-        PATIENCE + 4 * self.config.directory.peer(peer).map_or(Duration::ZERO, |peer| peer.round_trip)
+    fn round_trip(&self, peer: NodeId, measured: Duration) -> Duration {
+        measured.min(ROUND_TRIP_MAX).max(self.config.directory.peer(peer).map_or(Duration::ZERO, |it| it.round_trip))
+    }
+
+    fn planned_patience(&self, peer: NodeId) -> Duration {
+        patience(self.round_trip(peer, Duration::ZERO))
     }
 
     fn address(&self, peer: NodeId) -> anyhow::Result<Address> {
         self.config.directory.peer(peer).and_then(|peer| peer.address).context("no plan has its address")
+    }
+}
+
+/// Opens a socket, and says how long that took. The first try is patient, for a long line, and the others find a line that has
+/// just come back.
+async fn knock(address: impl Fn() -> anyhow::Result<Address>) -> anyhow::Result<(TcpStream, Duration)> {
+    let try_once = || async {
+        let (address, began) = (address()?, Instant::now());
+        anyhow::Ok((TcpStream::connect((address.host.as_str(), address.port)).await?, began.elapsed()))
+    };
+    let try_again = async {
+        tokio::time::sleep(KNOCK_INTERVAL).await;
+        loop {
+            if let Ok(answer) = timeout(KNOCK_INTERVAL, try_once()).await {
+                return answer;
+            }
+        }
+    };
+    tokio::select! {
+        answer = timeout(KNOCK_MAX, try_once()) => answer.context("it does not answer")?,
+        answer = try_again => answer,
     }
 }
 
@@ -302,12 +337,4 @@ fn log_failure(throttle: &LogThrottle, error: &anyhow::Error) {
     } else {
         debug!("{error:#}");
     }
-}
-
-fn prepare(socket: &TcpStream) -> std::io::Result<()> {
-    socket.set_nodelay(true)?;
-    // For connections on which this end has nothing to send.
-    let second = Duration::from_secs(1);
-    SockRef::from(socket)
-        .set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second).with_retries(2))
 }

@@ -4,6 +4,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use rustix::buffer::spare_capacity;
 use tidemark_base::{Format, Formats};
@@ -29,6 +30,8 @@ pub struct Wire {
     pub newest_format: Format,
     /// Unless the peer's program is too old to say.
     pub process: Option<Process>,
+    /// As the handshake has shown it, or as planned if that is longer.
+    pub round_trip: Duration,
     tls: Option<Box<rustls::Connection>>,
     /// Room for one read. rustls would ask the socket for 4 KiB at a time.
     encrypted: Vec<u8>,
@@ -36,7 +39,8 @@ pub struct Wire {
 
 impl Wire {
     pub fn plain(socket: TcpStream) -> Self {
-        Self { socket, newest_format: Formats::KNOWN.oldest, process: None, tls: None, encrypted: Vec::new() }
+        let (newest_format, round_trip) = (Formats::KNOWN.oldest, Duration::ZERO);
+        Self { socket, newest_format, process: None, round_trip, tls: None, encrypted: Vec::new() }
     }
 
     pub fn encrypted(stream: TlsStream<tokio::net::TcpStream>) -> io::Result<Self> {
