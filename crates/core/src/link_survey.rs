@@ -8,14 +8,17 @@
 //! they reach each site. A probe counts only if its echo comes back, so a cut in either direction shows. The leader hands
 //! over to a follower that has been clearly better for several rounds in a row.
 //!
-//! Leadership cannot go round in circles, because "better" compares the members with each other, over all neighbours
-//! at once. If the whole site is cut off or slow, or the other site is down, all members are alike and nothing moves.
+//! "Better" compares the members with each other, over all neighbours at once. If the whole site is cut off or slow, or the other
+//! site is down, all members are alike and nothing moves. But the leader's connections carry the site's traffic, and so always look a
+//! little worse. A follower must therefore be better by more than its own links' noise, and handovers and probes are
+//! [bounded](tidemark_base::repair) in case it still misleads.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_base::repair::{Backoff, Budget, Range, is_far_slower};
 use tidemark_base::{Moment, NodeId, SiteId};
 use tidemark_wire::message::Body;
 use tidemark_wire::survey::{Link, Report, SurveyMessage};
@@ -38,18 +41,31 @@ const ROUNDS_TO_WIN_UNDER_LOAD: u32 = 20;
 /// For the end of the turn that sends the probe, for the one that releases it, and for the one that takes the echo.
 const WAITS_PER_ECHO: u32 = 3;
 /// A leader's own traffic can be what slows its links, and would slow its successor's as well. So a member that has
-/// handed over for slowness does not take over for slowness within this time.
-const SLOWNESS_BACKOFF: Duration = Duration::from_secs(10);
+/// handed over for slowness does not take over for slowness during this pause.
+const SLOWNESS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(12), Duration::from_secs(300));
+/// For each member, whatever the reason.
+const HANDOVERS: Budget = Budget::new(2, Duration::from_secs(10));
+/// How long an echo counts towards the noise.
+const MEMORY: Duration = Duration::from_secs(2);
+/// Trouble with a site that had the same this lately is no news. Slowness comes and goes, and a loss does not.
+const SLOWNESS_MEMORY: Duration = Duration::from_secs(20);
 /// After this many rounds in which no follower was better, only the troubled sites are probed, until one is. A lost site would
 /// otherwise have all members of all its neighbours probe all of theirs for as long as it stays away.
 const ROUNDS_TO_NARROW: u32 = 12;
+/// From then on they are probed only so many rounds at a time, with a rest in between. One lost site costs too little for that.
+const ROUNDS_PER_REST: u32 = 4;
+const RESTS: Backoff = Backoff::new(Duration::from_secs(1), RESTS_MAX);
+const RESTS_MAX: Duration = Duration::from_secs(15);
 
 pub(crate) struct LinkSurvey {
     context: Arc<Context>,
     node: NodeId,
     /// The latest echoes from each site, with when they came.
     echoes: BTreeMap<SiteId, VecDeque<(Moment, Link)>>,
-    slow_until: Moment,
+    /// Of each site's nodes that do not lead, and of its leader, whose connection may have data queued on it.
+    round_trips: BTreeMap<(SiteId, bool), Range<Duration>>,
+    slowness: Backoff,
+    handovers: Budget,
     /// The rest is used only while this node leads.
     next_round: Moment,
     /// The followers' reports in this round, and this node's own from when the round began.
@@ -59,7 +75,24 @@ pub(crate) struct LinkSurvey {
     streaks: BTreeMap<u8, u32>,
     /// For how many none has, since a site last joined the `troubled`.
     fruitless_rounds: u32,
-    troubled: BTreeSet<SiteId>,
+    /// With whether it was lost, and until when that is remembered.
+    troubled: BTreeMap<(SiteId, bool), Moment>,
+    rests: Backoff,
+    /// Whether the last followers that were found better were only faster.
+    was_slow: bool,
+}
+
+/// What the leader knows of its links without a survey.
+#[derive(Default)]
+pub(crate) struct Troubles {
+    /// The sites that are silent or slow for it.
+    pub sites: BTreeSet<SiteId>,
+    /// Those that have not answered directly for a good while.
+    pub lost: BTreeSet<SiteId>,
+    /// Those whose leaders answer its pings directly, however slowly.
+    pub answering: BTreeSet<SiteId>,
+    /// Those whose lines its own stream fills, as a successor's would.
+    pub filled: BTreeSet<SiteId>,
 }
 
 /// Why a follower would make a better leader.
@@ -73,8 +106,38 @@ enum Advantage {
 
 impl LinkSurvey {
     pub fn new(context: Arc<Context>, node: NodeId) -> Self {
-        let (echoes, slow_until, next_round, reports, own, streaks, troubled) = Default::default();
-        Self { context, node, echoes, slow_until, next_round, reports, own, streaks, fruitless_rounds: 0, troubled }
+        Self {
+            context,
+            node,
+            echoes: BTreeMap::new(),
+            round_trips: BTreeMap::new(),
+            slowness: SLOWNESS_BACKOFF,
+            handovers: HANDOVERS,
+            next_round: Moment(0),
+            reports: BTreeMap::new(),
+            own: Report::default(),
+            streaks: BTreeMap::new(),
+            fruitless_rounds: 0,
+            troubled: BTreeMap::new(),
+            rests: RESTS,
+            was_slow: false,
+        }
+    }
+
+    pub fn replan(&mut self, context: Arc<Context>) {
+        let (slowness, handovers) = (self.slowness.clone(), self.handovers.clone());
+        *self = Self { slowness, handovers, ..Self::new(context, self.node) };
+    }
+
+    /// The lead has been offered to those that [`Self::lead`] has just returned.
+    pub fn note_handover(&mut self, now: Moment) {
+        if self.was_slow {
+            if !self.slowness.is_pausing(now - Duration::from_secs(300)) {
+                self.slowness.reset();
+            }
+            self.slowness.pause(now);
+        }
+        self.handovers.spend(now, 1);
     }
 
     /// `is_leader` says whether this node leads.
@@ -96,21 +159,24 @@ impl LinkSurvey {
                 outputs.push(Output::send(from, Body::Survey(SurveyMessage::Echo { sent, is_leader })));
             }
             (SurveyMessage::Echo { sent, is_leader }, false) if sent <= now => {
-                let echoes = self.echoes.entry(from.site).or_default();
+                let (echoes, round_trip) = (self.echoes.entry(from.site).or_default(), now.since(sent));
+                if echoes.front().is_none_or(|(at, _)| now.since(*at) > RESTS_MAX + MEMORY) {
+                    self.round_trips.retain(|(site, _), _| *site != from.site);
+                }
+                self.round_trips.entry((from.site, is_leader)).or_insert(Range::new(MEMORY)).note(now, round_trip);
                 echoes.truncate(ECHOES_MAX - 1);
-                echoes.push_front((now, Link { reaches_leader: is_leader, round_trip: now.since(sent) }));
+                echoes.push_front((now, Link { reaches_leader: is_leader, round_trip, noise: None }));
             }
             _ => {}
         }
     }
 
-    /// The leader calls this often. `troubled` gives the sites that are silent or slow for it. Returns the followers
-    /// that should lead instead, if there are any.
+    /// The leader calls this often. Returns the followers that should lead instead, if there are any.
     pub fn lead(
         &mut self,
         now: Moment,
         delay_from_overload: Duration,
-        troubled: impl FnOnce() -> BTreeSet<SiteId>,
+        troubles: impl FnOnce() -> Troubles,
         outputs: &mut Vec<Output>,
     ) -> Vec<u8> {
         if now < self.next_round {
@@ -119,40 +185,60 @@ impl LinkSurvey {
         let reports = std::mem::take(&mut self.reports);
         let is_consecutive = now < self.next_round + ROUND;
         let streaks = std::mem::take(&mut self.streaks);
-        let mut sites = troubled();
+        let Troubles { mut sites, lost, answering, filled } = troubles();
         let was_narrow = self.fruitless_rounds >= ROUNDS_TO_NARROW;
-        let has_new_trouble = !sites.is_subset(&self.troubled);
-        self.fruitless_rounds = if has_new_trouble { 0 } else { self.fruitless_rounds.saturating_add(1) };
-        self.troubled.clone_from(&sites);
-        if sites.is_empty() || self.context.placement().nodes(self.node.site).len() == 1 {
+        self.troubled.retain(|_, until| now < *until);
+        for &site in &sites {
+            let is_lost = lost.contains(&site);
+            let until = now + if is_lost { 2 * ROUND } else { SLOWNESS_MEMORY };
+            if self.troubled.insert((site, is_lost), until).is_none() {
+                self.fruitless_rounds = 0;
+                self.rests.reset();
+            }
+        }
+        if sites.is_empty() || self.rests.is_pausing(now) || self.context.placement().nodes(self.node.site).len() == 1 {
             self.next_round = now + self.context.tuning.timeouts.heartbeat;
             return Vec::new();
         }
         self.next_round = now + ROUND;
+        self.fruitless_rounds = self.fruitless_rounds.saturating_add(1);
 
         let mut winners = Vec::new();
-        for (member, report) in reports.iter().filter(|_| is_consecutive) {
-            let Some(advantage) = advantage_over(report, &self.own, self.node.site) else { continue };
+        for (member, mut report) in reports.into_iter().filter(|_| is_consecutive) {
+            let mut own = self.own.clone();
+            for (&site, link) in &mut report.links {
+                if answering.contains(&site) {
+                    own.links.entry(site).or_insert(*link).reaches_leader |= link.reaches_leader;
+                }
+                if let Some(leaders) = own.links.get(&site).filter(|_| filled.contains(&site)) {
+                    link.round_trip = leaders.round_trip;
+                }
+            }
+            let Some(advantage) = advantage_over(&report, &own, self.node.site) else { continue };
             self.fruitless_rounds = 0;
             if was_narrow {
                 continue;
             }
-            let streak = streaks.get(member).unwrap_or(&0) + 1;
+            let streak = streaks.get(&member).unwrap_or(&0) + 1;
             let needed = match advantage {
-                Advantage::ReachOfLeaders => ROUNDS_TO_WIN_SECOND,
-                Advantage::Speed if !has_far_slower_link(&self.own, report, WAITS_PER_ECHO * delay_from_overload) => {
-                    ROUNDS_TO_WIN_UNDER_LOAD
+                Advantage::Reach => ROUNDS_TO_WIN + rounds_of_noise(&report, &own),
+                Advantage::ReachOfLeaders => ROUNDS_TO_WIN_SECOND + rounds_of_noise(&report, &own),
+                Advantage::Speed if has_far_slower_link(&own, &report, WAITS_PER_ECHO * delay_from_overload) => {
+                    ROUNDS_TO_WIN
                 }
-                Advantage::Reach | Advantage::Speed => ROUNDS_TO_WIN,
+                Advantage::Speed => ROUNDS_TO_WIN_UNDER_LOAD,
             };
-            if streak < needed {
-                self.streaks.insert(*member, streak);
+            if streak < needed || self.handovers.left(now) == 0 {
+                self.streaks.insert(member, streak);
                 continue;
             }
-            winners.push(*member);
-            if advantage == Advantage::Speed {
-                self.slow_until = now + SLOWNESS_BACKOFF;
-            }
+            winners.push(member);
+            self.was_slow = advantage == Advantage::Speed;
+        }
+        let narrow_rounds = self.fruitless_rounds.saturating_sub(ROUNDS_TO_NARROW);
+        if (sites.len() > 1 || sites.is_disjoint(&lost)) && narrow_rounds % (ROUNDS_PER_REST + 1) == 1 {
+            self.rests.pause(now);
+            return winners;
         }
 
         if self.fruitless_rounds < ROUNDS_TO_NARROW {
@@ -176,15 +262,17 @@ impl LinkSurvey {
     }
 
     fn report(&self, now: Moment) -> Report {
-        let best = |echoes: &VecDeque<(Moment, Link)>| {
-            let recent = echoes.iter().filter(|(at, _)| now.since(*at) < ECHO_LIFE).map(|(_, link)| *link);
-            recent.reduce(|one, other| Link {
-                reaches_leader: one.reaches_leader || other.reaches_leader,
-                round_trip: one.round_trip.min(other.round_trip),
+        let best = |site, echoes: &VecDeque<(Moment, Link)>| {
+            let recent = || echoes.iter().filter(|(at, _)| now.since(*at) < ECHO_LIFE).map(|(_, link)| link);
+            let round_trips = self.round_trips.get(&(site, false)).or(self.round_trips.get(&(site, true)));
+            Some(Link {
+                reaches_leader: recent().any(|link| link.reaches_leader),
+                round_trip: recent().map(|link| link.round_trip).min()?,
+                noise: round_trips.map(|range| range.most() - range.least()),
             })
         };
-        let links = self.echoes.iter().filter_map(|(&site, echoes)| Some((site, best(echoes)?))).collect();
-        Report { links, was_lately_slow: now < self.slow_until }
+        let links = self.echoes.iter().filter_map(|(&site, echoes)| Some((site, best(site, echoes)?))).collect();
+        Report { links, was_lately_slow: self.slowness.is_pausing(now) }
     }
 }
 
@@ -220,12 +308,18 @@ fn reach(report: &Report) -> usize {
 /// Whether its round trip to any site is far longer than the other member's, even without what is `excused`.
 fn has_far_slower_link(report: &Report, other: &Report, excused: Duration) -> bool {
     let mut both = report.links.iter().filter_map(|(site, link)| Some((link, other.links.get(site)?)));
-    both.any(|(link, others)| is_far_slower(link.round_trip.saturating_sub(excused), others.round_trip))
+    both.any(|(link, others)| {
+        is_far_slower(link.round_trip.saturating_sub(excused), others.round_trip, others.noise.unwrap_or_default())
+    })
 }
 
-/// Whether a round trip is longer than the `usual` one by more than jitter and a busy machine would explain.
-pub(crate) fn is_far_slower(round_trip: Duration, usual: Duration) -> bool {
-    round_trip > usual.saturating_add(usual / 4).saturating_add(Duration::from_millis(80))
+/// For how many rounds the leader's echoes may be missing only because they are late, from the sites that a follower reaches better.
+fn rounds_of_noise(report: &Report, leader: &Report) -> u32 {
+    let is_better = |(site, link): &(&SiteId, &Link)| {
+        leader.links.get(site).is_none_or(|leaders| link.reaches_leader && !leaders.reaches_leader)
+    };
+    let noise = report.links.iter().filter(is_better).filter_map(|(_, link)| link.noise).min().unwrap_or_default();
+    (2 * noise.min(MEMORY)).div_duration_f32(ROUND) as u32
 }
 
 #[cfg(test)]
@@ -243,8 +337,9 @@ mod tests {
         let (mut survey, outputs) = (LinkSurvey::new(context, node(0, 0)), &mut Vec::new());
         (0..40).find(|&round| {
             let sent = Moment(0) + ROUND * round;
-            let better = survey.lead(sent, millis(delay_from_overload), || [SiteId(1)].into(), outputs);
-            let links = [(SiteId(1), Link { reaches_leader: true, round_trip: millis(40) })].into();
+            let troubles = || Troubles { sites: [SiteId(1)].into(), ..Troubles::default() };
+            let better = survey.lead(sent, millis(delay_from_overload), troubles, outputs);
+            let links = [(SiteId(1), Link { reaches_leader: true, round_trip: millis(40), noise: None })].into();
             let report = SurveyMessage::Report(Report { links, was_lately_slow: false });
             survey.handle(sent, node(0, 1), report, true, outputs);
             survey.handle(sent + millis(240), node(1, 0), SurveyMessage::Echo { sent, is_leader: true }, true, outputs);

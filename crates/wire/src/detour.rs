@@ -19,6 +19,7 @@ pub struct Detoured {
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Cargo {
     /// Tries the way. It has the sender's introduction, from which the receiver makes their seal.
+    /// Since format 12, that is empty on a way with no relay.
     #[n(0)]
     Probe(#[cbor(n(0), with = "adapter")] Bytes),
     /// A leader's answer, back along the same way, with its own introduction.

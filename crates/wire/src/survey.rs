@@ -47,4 +47,7 @@ pub struct Link {
     /// The least to any of the site's nodes. The connection to its leader may have data queued on it.
     #[n(1)]
     pub round_trip: Duration,
+    /// By how much its recent round trips have differed.
+    #[n(2)]
+    pub noise: Option<Duration>,
 }

@@ -4,6 +4,9 @@
 //! one that a probe has come by. It then sends all that is for that site both ways, so a wrong suspicion costs no time and a
 //! flapping link no gap. The detour ends once the link has answered for a while without a break.
 //!
+//! A search is dear, and begins well before a peer counts as unreachable. So a link that has often fallen quiet and come back by itself
+//! must be quiet for longer than it has lately been, and one on which the stream is arriving is not quiet at all.
+//!
 //! The sender names the whole way, so relays keep nothing, and the rest of the node does not know of detours.
 //! In particular a site is unreachable just when its pings say so: looking for a detour puts off no refusal.
 
@@ -14,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use tidemark_base::repair::{Budget, Range, is_far_slower};
 use tidemark_base::{Format, Moment, NodeId, SiteId};
 use tidemark_wire::detour::{Cargo, Detoured};
 use tidemark_wire::message::Body;
@@ -22,10 +27,13 @@ use self::seals::{Seals, introduction};
 use self::search::{Search, Way, round_trip};
 use crate::context::Context;
 use crate::leader::Touch;
+use crate::tuning::Timeouts;
 use crate::{DetourStatus, Message, Output};
 
 /// How long a link must answer before its detour ends, if it was really down.
 const PROBATION: Duration = Duration::from_secs(5);
+/// How often a link may fall quiet and come back before that is taken for its noise.
+const LAPSES: Budget = Budget::new(4, Duration::from_secs(8));
 
 pub(crate) struct Detours {
     context: Arc<Context>,
@@ -39,7 +47,6 @@ pub(crate) struct Detours {
     review_at: Moment,
 }
 
-#[derive(Default)]
 struct Link {
     /// With when it was taken.
     detour: Option<(Way, Moment)>,
@@ -48,6 +55,47 @@ struct Link {
     /// The first and the last of an unbroken run of echoes on the link itself, and its last probe.
     echoes: (Moment, Moment),
     probed_at: Moment,
+    /// When data last came on the link itself. Pings may be waiting behind that.
+    data_at: Moment,
+    /// When it was last heard and when it last answered, as of the last review, and the long gaps between such times.
+    times: Option<(Moment, Moment)>,
+    gaps: Range<Duration>,
+    /// By how much the pings take longer than the plan says of their way, if that is beyond doubt.
+    excess: Duration,
+    lapses: Budget,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        let (detour, offer, echoes, probed_at, data_at, times, excess) = Default::default();
+        Self { detour, offer, echoes, probed_at, data_at, times, excess, gaps: Range::new(PROBATION), lapses: LAPSES }
+    }
+}
+
+impl Link {
+    fn note_gaps(&mut self, now: Moment, touch: &Touch, usual_quiet: Duration) {
+        // They are in the future while the other site has had no chance to answer.
+        let times = Some((touch.heard_at, touch.answered_at)).filter(|_| touch.heard_at <= now);
+        let (Some((heard_at, answered_at)), Some(_)) = (std::mem::replace(&mut self.times, times), times) else {
+            return;
+        };
+        let (unheard, unanswered) = (touch.heard_at.since(heard_at), touch.answered_at.since(answered_at));
+        if unheard >= usual_quiet || unanswered >= 2 * usual_quiet {
+            self.gaps.note(now, unheard.max(unanswered));
+            self.lapses.spend(now, 1);
+        }
+    }
+
+    /// For how long it must be quiet to seem down.
+    fn quiet(&self, now: Moment, timeouts: &Timeouts) -> Duration {
+        let noise = if self.lapses.left(now) == 0 { self.gaps.most() * 3 / 2 } else { Duration::ZERO };
+        noise.max(usual_quiet(timeouts) + 2 * self.excess).min(2 * timeouts.silence)
+    }
+
+    /// Whether the line itself is bad, which no way through other sites would mend.
+    fn is_troubled(&self, now: Moment) -> bool {
+        self.lapses.left(now) == 0 || !self.excess.is_zero()
+    }
 }
 
 struct Offer {
@@ -70,11 +118,17 @@ impl Detours {
             link.detour.take_if(|(way, _)| !is_possible(&context, way));
             link.offer = None;
         }
-        (self.context, self.search) = (context, Search::default());
+        self.context = context;
+        self.search.forget();
     }
 
     pub fn begin_to_lead(&mut self) {
         (self.search, self.links) = Default::default();
+    }
+
+    /// Part of a stream, a reseed or a fill has come from `site`'s leader, and not by a detour.
+    pub fn note_data(&mut self, now: Moment, site: SiteId) {
+        self.links.entry(site).or_default().data_at = now;
     }
 
     /// Passes on what is for another node. Returns a message for this one, with its sender.
@@ -101,11 +155,13 @@ impl Detours {
                 Some(self.seals.open(&self.context, sender, sealed, self.newest_format).filter(may_take_detour)?)
             }
             Cargo::Probe(theirs) | Cargo::Echo(theirs) => {
-                self.seals.meet(&self.context, sender, &theirs).then_some(())?;
+                let is_bare = way.len() == 2 && theirs.is_empty();
+                (is_bare || self.seals.meet(&self.context, sender, &theirs)).then_some(())?;
                 if is_echo {
                     self.search.note_echo(now, sender.site, &way);
                 } else {
-                    outputs.push(send(way.clone(), Cargo::Echo(introduction(&self.context))));
+                    let ours = if is_bare { Bytes::new() } else { introduction(&self.context) };
+                    outputs.push(send(way.clone(), Cargo::Echo(ours)));
                 }
                 self.review_at = now;
                 None
@@ -120,16 +176,32 @@ impl Detours {
     pub fn lead(
         &mut self,
         now: Moment,
-        touches: impl FnOnce() -> Vec<Touch>,
+        format: Format,
+        (touches, measured): (impl FnOnce() -> Vec<Touch>, impl Fn(SiteId) -> Option<Duration>),
         outputs: &mut Vec<Output>,
     ) -> Vec<SiteId> {
         if now < self.review_at {
             return Vec::new();
         }
         self.review_at = now + self.context.tuning.timeouts.heartbeat / 5;
-        let touches = touches();
-        self.links.retain(|site, link| link.detour.is_none() || touches.iter().any(|touch| touch.site == *site));
-        let changed = touches.iter().filter(|touch| self.review(now, touch, outputs)).map(|touch| touch.site).collect();
+        let mut touches = touches();
+        for (site, link) in &mut self.links {
+            if touches.iter().all(|touch| touch.site != *site) {
+                (link.detour, link.times) = (None, None);
+            }
+        }
+        for touch in &mut touches {
+            let link = self.links.entry(touch.site).or_default();
+            touch.heard_at = touch.heard_at.max(link.data_at);
+            let direct = || self.context.plan.round_trip(self.node.site, touch.site);
+            let planned =
+                link.detour.as_ref().map_or_else(direct, |(way, _)| round_trip(&self.context, way).max(direct()));
+            let slow = measured(touch.site).filter(|&it| is_far_slower(it, planned, Duration::ZERO));
+            link.excess = slow.map_or(Duration::ZERO, |it| it - planned);
+            link.note_gaps(now, touch, usual_quiet(&self.context.tuning.timeouts));
+        }
+        let changed =
+            touches.iter().filter(|touch| self.review(now, format, touch, outputs)).map(|touch| touch.site).collect();
         self.probe(now, &touches, outputs);
         changed
     }
@@ -155,6 +227,10 @@ impl Detours {
         })
     }
 
+    pub fn has_detour(&self, site: SiteId) -> bool {
+        self.links.get(&site).is_some_and(|link| link.detour.is_some())
+    }
+
     pub fn describe(&self, now: Moment, touches: &[Touch]) -> Vec<DetourStatus> {
         let name = |site| self.context.name(site).to_owned();
         let answers = |touch: &Touch| now.since(touch.answered_at) < self.context.tuning.timeouts.silence;
@@ -167,21 +243,22 @@ impl Detours {
     }
 
     fn note_arrival(&mut self, (now, until): (Moment, Moment), site: SiteId, way: Way, is_echo: bool) {
-        let (link, silence) = (self.links.entry(site).or_default(), self.context.tuning.timeouts.silence);
+        let (link, timeouts) = (self.links.entry(site).or_default(), &self.context.tuning.timeouts);
         if way.len() > 2 {
             let cost = (!is_echo, round_trip(&self.context, &way));
             if link.offer.as_ref().is_none_or(|offer| cost <= offer.cost || now >= offer.until) {
                 link.offer = Some(Offer { way, at: now, until, cost });
             }
         } else if is_echo {
-            link.echoes = (if now.since(link.echoes.1) < silence { link.echoes.0 } else { now }, now);
+            let is_unbroken = now.since(link.echoes.1) < link.quiet(now, timeouts).max(timeouts.silence);
+            link.echoes = (if is_unbroken { link.echoes.0 } else { now }, now);
         }
     }
 
     /// Returns whether it has taken a new detour.
-    fn review(&mut self, now: Moment, touch: &Touch, outputs: &mut Vec<Output>) -> bool {
-        let (quiet, silence) = (self.quiet(), self.context.tuning.timeouts.silence);
+    fn review(&mut self, now: Moment, format: Format, touch: &Touch, outputs: &mut Vec<Output>) -> bool {
         let Some(link) = self.links.get_mut(&touch.site) else { return false };
+        let (quiet, silence) = (link.quiet(now, &self.context.tuning.timeouts), self.context.tuning.timeouts.silence);
         link.offer.take_if(|offer| offer.at <= touch.answered_at || now >= offer.until);
         let has_had_its_chance =
             link.detour.as_ref().is_none_or(|(way, since)| now.since(*since) >= round_trip(&self.context, way) + quiet);
@@ -193,30 +270,44 @@ impl Detours {
             return true;
         }
         let (first_echo, last_echo) = link.echoes;
-        link.detour.take_if(|&mut (_, since)| {
+        // Both ways end in the same line, and to send everything twice is what it can least afford.
+        let is_no_help = !link.excess.is_zero() && now.since(last_echo) < silence;
+        link.detour.take_if(|&mut (ref way, since)| {
+            // Only a leader echoes, so no probe would ever end this one.
+            let is_to_former_leader = touch.leader.as_ref() != way.last() && touch.answered_at >= since + silence;
             let was_needless = since < last_echo && first_echo < since + silence;
-            was_needless || last_echo.since(first_echo.max(since)) >= PROBATION
+            is_to_former_leader
+                || was_needless
+                || is_no_help && since < last_echo
+                || last_echo.since(first_echo.max(since)) >= PROBATION
         });
-        if let Some((way, _)) = link.detour.as_ref().filter(|_| now.since(link.probed_at) >= quiet) {
+        if let Some((way, _)) =
+            link.detour.as_ref().filter(|_| now.since(link.probed_at) >= usual_quiet(&self.context.tuning.timeouts))
+        {
             link.probed_at = now;
-            outputs.push(send(vec![self.node, way[way.len() - 1]], Cargo::Probe(introduction(&self.context))));
+            // An introduction is ten times the size of the rest, and a connection needs none.
+            let introduction = if format >= Format::TWELVE { Bytes::new() } else { introduction(&self.context) };
+            outputs.push(send(vec![self.node, way[way.len() - 1]], Cargo::Probe(introduction)));
         }
         false
     }
 
     fn probe(&mut self, now: Moment, touches: &[Touch], outputs: &mut Vec<Output>) {
-        let (quiet, silence) = (self.quiet(), self.context.tuning.timeouts.silence);
-        let is_quiet = |touch: &&Touch| touch.is_quiet(now, quiet);
+        let (timeouts, silence) = (&self.context.tuning.timeouts, self.context.tuning.timeouts.silence);
+        let is_quiet = |touch: &&Touch| touch.is_quiet(now, self.links[&touch.site].quiet(now, timeouts));
         let has_third = self.context.placement().site_count() > 2;
         let sought = || touches.iter().filter(|touch| touch.is_needed && has_third).filter(is_quiet);
         let explores = sought().any(|touch| now.since(touch.answered_at) >= silence);
+        let is_urgent = |site| !self.links[&site].is_troubled(now);
         let mut search = std::mem::take(&mut self.search);
         let working = || {
             let leaders = touches.iter().filter(|touch| !is_quiet(touch)).filter_map(|touch| touch.leader);
             let ways = leaders.map(|it| (it.site, self.detour_to(it).cloned().unwrap_or_else(|| vec![self.node, it])));
             ways.chain([(self.node.site, vec![self.node])]).collect()
         };
-        for (way, site) in search.poll(&self.context, now, (sought().map(|it| it.site).collect(), explores), working) {
+        for (way, site) in
+            search.poll(&self.context, now, (sought().map(|it| it.site).collect(), explores), is_urgent, working)
+        {
             // Only the leader answers, and it may be a new one.
             let ways = self.context.placement().nodes(site).map(|node| [&way[..], &[node]].concat());
             outputs.extend(ways.map(|way| send(way, Cargo::Probe(introduction(&self.context)))));
@@ -227,11 +318,11 @@ impl Detours {
     fn detour_to(&self, node: NodeId) -> Option<&Way> {
         self.links.get(&node.site)?.detour.as_ref().map(|(way, _)| way).filter(|way| way.last() == Some(&node))
     }
+}
 
-    /// A little longer than any site waits between two pings.
-    fn quiet(&self) -> Duration {
-        self.context.tuning.timeouts.heartbeat * 5 / 2
-    }
+/// A little longer than any site waits between two pings.
+fn usual_quiet(timeouts: &Timeouts) -> Duration {
+    timeouts.heartbeat * 5 / 2
 }
 
 fn send(way: Way, cargo: Cargo) -> Output {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_base::repair::Budget;
 use tidemark_base::{Moment, NodeId, SiteId};
 
 use crate::context::Context;
@@ -14,6 +15,8 @@ use crate::context::Context;
 /// How many ways are tried at once when a site falls quiet, and how many at each heartbeat after that.
 const FIRST_TRIES: usize = 14;
 const TRIES_PER_BEAT: usize = 2;
+/// Of those first bursts, for all sites together.
+const BURSTS: Budget = Budget::new(16, Duration::from_secs(1));
 /// After this long with no further site to seek, there are tries at only one heartbeat in so many.
 const HASTE_LIFE: Duration = Duration::from_secs(5);
 const BEATS_WITHOUT_HASTE: u32 = 8;
@@ -27,7 +30,6 @@ pub(super) fn round_trip(context: &Context, way: &[NodeId]) -> Duration {
     way.windows(2).map(|hop| context.plan.round_trip(hop[0].site, hop[1].site)).sum()
 }
 
-#[derive(Default)]
 pub(super) struct Search {
     /// The last way that answered, to each site that pings say nothing of.
     echoed: BTreeMap<SiteId, (Way, Moment)>,
@@ -36,27 +38,49 @@ pub(super) struct Search {
     sought: Vec<SiteId>,
     next_beat: Moment,
     haste_until: Moment,
+    bursts: Budget,
+}
+
+impl Default for Search {
+    fn default() -> Self {
+        let (echoed, tried, sought, next_beat, haste_until) = Default::default();
+        Self { echoed, tried, sought, next_beat, haste_until, bursts: BURSTS }
+    }
 }
 
 impl Search {
+    /// All but what it has spent.
+    pub fn forget(&mut self) {
+        *self = Self { bursts: self.bursts.clone(), ..Self::default() };
+    }
+
     pub fn note_echo(&mut self, now: Moment, site: SiteId, way: &Way) {
         self.echoed.insert(site, (way.clone(), now));
     }
 
     /// Returns the tries that are due: each a way that works, and the site to go on to. `working` gives the ways to this
     /// site and to those that answer pings. Ways to sites that are not `sought` are tried only if it `explores`.
+    /// There is haste only for a site that `is_urgent`.
     pub fn poll(
         &mut self,
         context: &Context,
         now: Moment,
         (sought, explores): (Vec<SiteId>, bool),
+        is_urgent: impl Fn(SiteId) -> bool,
         working: impl FnOnce() -> BTreeMap<SiteId, Way>,
     ) -> Vec<(Way, SiteId)> {
         if sought.is_empty() {
-            *self = Self::default();
+            // A site that is found and lost by turns must not bring the next tries forward.
+            let next_beat = self.next_beat;
+            self.forget();
+            self.next_beat = next_beat;
             return Vec::new();
         }
-        let new_count = sought.iter().filter(|site| !self.sought.contains(site)).count();
+        let new_count = sought.iter().filter(|site| !self.sought.contains(site) && is_urgent(**site)).count();
+        let new_count = self.bursts.spend(now, new_count as u32) as usize;
+        if !sought.iter().any(|&site| is_urgent(site)) {
+            self.haste_until = now;
+        }
         self.sought = sought;
         if new_count == 0 && now < self.next_beat {
             return Vec::new();

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_base::repair::is_far_slower;
 use tidemark_base::{Fragment, Lane, LayoutId, Moment, NodeId, Position, SiteId, Tick};
 use tidemark_wire::cover::{Assurance, Cover};
 use tidemark_wire::schema::ChangeNumber;
@@ -22,7 +23,6 @@ use self::clock_offset::ClockOffset;
 use super::contacts::interest::Interest;
 use crate::Term;
 use crate::context::Context;
-use crate::link_survey::is_far_slower;
 use crate::site::{Frontier, SiteState};
 
 /// One for TCP, one for TLS and two for the nodes' own handshake.
@@ -325,7 +325,8 @@ impl Contacts {
     pub fn troubled(&self, now: Moment) -> impl Iterator<Item = SiteId> {
         let Context { plan, site: own, tuning, .. } = &*self.context;
         let is_troubled = move |(site, contact): &(&SiteId, &Contact)| {
-            let is_slow = contact.round_trip.is_some_and(|it| is_far_slower(it, plan.round_trip(*own, **site)));
+            let is_slow =
+                contact.round_trip.is_some_and(|it| is_far_slower(it, plan.round_trip(*own, **site), Duration::ZERO));
             contact.is_silent(now, tuning.timeouts.silence) || is_slow && now < contact.needed_until
         };
         self.sites.iter().filter(is_troubled).map(|(&site, _)| site)

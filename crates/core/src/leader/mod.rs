@@ -502,12 +502,28 @@ impl Leader {
         self.contacts.troubled(now)
     }
 
+    /// The holders whose lines carry as much of this site's stream as they can.
+    pub fn filled_lines(&self, now: Moment) -> impl Iterator<Item = SiteId> {
+        self.sender.filled_lines(now)
+    }
+
     pub fn delay_from_overload(&self, now: Moment) -> Duration {
         self.scheduler.delay_from_overload(now)
     }
 
     pub fn touches(&self, now: Moment) -> Vec<Touch> {
         self.contacts.touches(now)
+    }
+
+    /// The same, but where this site's stream fills the line, echoes are late for that reason. A detour would only fill it twice.
+    pub fn touches_for_detours(&self, now: Moment) -> Vec<Touch> {
+        let (mut touches, filled) = (self.touches(now), Vec::from_iter(self.filled_lines(now)));
+        touches.iter_mut().filter(|it| filled.contains(&it.site)).for_each(|it| it.answered_at = it.heard_at);
+        touches
+    }
+
+    pub fn round_trip(&self, site: SiteId) -> Option<Duration> {
+        self.contacts.round_trip(site)
     }
 
     /// The way to `site` is a detour. With slower pings, that could seem to have failed.

@@ -3,6 +3,8 @@
 //! Winning an election is not enough. A leader reads the store, so it begins to lead only once that holds all that earlier
 //! leaders committed.
 
+use std::collections::BTreeSet;
+
 use tidemark_base::{Format, Moment, Tick};
 use tidemark_consensus::MemberSet;
 use tidemark_wire::event::Event;
@@ -12,6 +14,7 @@ use tidemark_wire::stream::{Item, Tenure};
 use super::Node;
 use crate::codec::encode;
 use crate::leader::{Host, Leader};
+use crate::link_survey::Troubles;
 use crate::{DiskError, Term};
 
 impl Node {
@@ -80,17 +83,34 @@ impl Node {
     /// A leader whose links to other sites are clearly worse than a follower's lets that follower lead.
     pub(super) fn hand_over_if_cut_off(&mut self, now: Moment) {
         let Some(leader) = &self.leader else { return };
-        let troubled = || leader.troubled_sites(now).chain(self.detours.in_use(now).map(|(site, _)| site)).collect();
-        let better = self.survey.lead(now, leader.delay_from_overload(now), troubled, &mut self.outbox);
+        let troubles = || {
+            let sites: BTreeSet<_> =
+                leader.troubled_sites(now).chain(self.detours.in_use(now).map(|(site, _)| site)).collect();
+            if sites.is_empty() {
+                return Troubles::default();
+            }
+            let (touches, silence) = (leader.touches(now), self.context.tuning.timeouts.silence);
+            let has_answered = |within| {
+                touches.iter().filter(move |touch| now.since(touch.answered_at) < within).map(|touch| touch.site)
+            };
+            let answering = has_answered(silence).filter(|&site| !self.detours.has_detour(site)).collect();
+            let mut lost = &sites - &has_answered(2 * silence).collect();
+            lost.extend(self.detours.in_use(now).map(|(site, _)| site));
+            Troubles { sites, lost, answering, filled: leader.filled_lines(now).collect() }
+        };
+        let better = self.survey.lead(now, leader.delay_from_overload(now), troubles, &mut self.outbox);
         if !better.is_empty() && self.consensus.offer_leadership(now, &better) {
+            self.survey.note_handover(now);
             tracing::warn!("another node of this site has better links to the other sites; handing over");
         }
     }
 
     /// Not just after this node was paused, since every site then seems quiet.
     pub(super) fn review_detours(&mut self, now: Moment) {
+        let format = self.format();
         let Some(leader) = self.leader.as_mut().filter(|_| now >= self.grace_until) else { return };
-        for site in self.detours.lead(now, || leader.touches(now), &mut self.outbox) {
+        let pings = (|| leader.touches_for_detours(now), |site| leader.round_trip(site));
+        for site in self.detours.lead(now, format, pings, &mut self.outbox) {
             leader.note_new_way(now, site, &self.replica);
         }
         self.detours.in_use(now).for_each(|(site, _)| leader.note_detour(now, site));

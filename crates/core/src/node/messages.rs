@@ -12,7 +12,15 @@ use crate::read::{MemberSight, Sight};
 use crate::{DiskError, Output, Queueing, Request, RowRequest, Ticket};
 
 impl Node {
-    pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
+    /// As [`Self::handle_message`], for one that has not come by a detour.
+    pub(super) fn handle_direct_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
+        if matches!(body, Body::Packet(_) | Body::Reseed(_) | Body::Fill(_)) && self.context.has_node(from) {
+            self.detours.note_data(now, from.site);
+        }
+        self.handle_message(now, from, body)
+    }
+
+    fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
         let is_misdirected = match body {
             Body::Member { .. } | Body::Gateway { .. } => from.site != self.id.site,
             Body::Survey(_) | Body::Compare(_) => false,

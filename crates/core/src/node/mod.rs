@@ -132,7 +132,7 @@ impl Node {
         self.note_running(now);
         match input {
             Input::Message { from, message } => {
-                let handled = self.handle_message(now, from, message.0);
+                let handled = self.handle_direct_message(now, from, message.0);
                 self.check_store(handled)?
             }
             Input::Disconnected(node) if node.site == self.id.site => {
@@ -484,7 +484,7 @@ impl Node {
         let is_new = !Arc::ptr_eq(&self.context, &self.replica.context);
         if is_new {
             self.context = self.replica.context.clone();
-            self.survey = LinkSurvey::new(self.context.clone(), self.id);
+            self.survey.replan(self.context.clone());
             self.detours.replan(self.context.clone());
             self.gateway.replan(self.context.clone());
             self.leader.iter_mut().for_each(|leader| leader.note_step_committed(now, &self.replica));

@@ -3,6 +3,7 @@
 //! It asks [`super::time`] when marks are due, and knows nothing of transactions.
 
 pub(super) mod canvass;
+mod pace;
 pub(super) mod provenance;
 pub(super) mod recognition;
 pub(super) mod reseed;

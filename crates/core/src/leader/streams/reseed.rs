@@ -130,9 +130,10 @@ impl Reseed {
         if pass.end.is_none() && pass.overflow_bytes < context.tuning.sizes.in_flight_bytes_max {
             pass.gather(context, host, self.holder, recent)?;
         }
-        let chunks = pass.window.take_due(host.now, &context.tuning);
+        let chunks =
+            pass.window.take_due(host.now, contacts.round_trip(self.holder).unwrap_or_default(), &context.tuning);
         host.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(chunk))));
-        Ok(pass.has_room_for_scan(context) || pass.window.can_send(&context.tuning))
+        Ok(pass.has_room_for_scan(context) || pass.window.can_send(host.now, &context.tuning))
     }
 }
 

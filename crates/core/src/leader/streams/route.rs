@@ -24,6 +24,8 @@ pub(in crate::leader) struct Route {
     allows_relays: bool,
     /// The oldest that the holder's report should be.
     allowance: Duration,
+    /// How much longer the relays take than the direct link.
+    excess: Duration,
     /// See [`Self::lull`].
     lull: Duration,
     /// How long the relays must keep time before they are trusted again.
@@ -64,6 +66,7 @@ impl Route {
             haste: Haste::None,
             allows_relays: true,
             allowance: travel + 6 * context.tuning.timeouts.heartbeat,
+            excess: travel.saturating_sub(context.plan.round_trip(context.site, holder)),
             lull: Phases::new(context).length().saturating_sub(context.tuning.timeouts.heartbeat),
             probation: 2 * context.tuning.timeouts.stall,
             relayed: now,
@@ -102,6 +105,11 @@ impl Route {
     /// those would only show a loss a little sooner.
     pub fn lull(&self) -> Duration {
         if matches!(self.haste, Haste::LateMarks) { self.lull } else { Duration::ZERO }
+    }
+
+    /// By how much the stream's round trip exceeds the pings', according to the plan.
+    pub fn excess(&self) -> Duration {
+        if self.relay.is_some() && !self.is_bypassing() { self.excess } else { Duration::ZERO }
     }
 
     pub fn is_bypassing(&self) -> bool {

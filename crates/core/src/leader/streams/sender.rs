@@ -146,18 +146,24 @@ impl Sender {
         if has_gone_back {
             cursor.gone_back.get_or_insert((now, now)).1 = now;
         }
-        if cursor.note_progress(progress) || is_new {
+        if cursor.note_progress(now, progress, &self.context.tuning) || is_new {
             cursor.rewind(now, outbox);
         }
         self.due.insert(holder);
     }
 
-    /// Goes back to where `holder` last said that it stood, without waiting for it to report a gap.
+    /// Goes back to where `holder` last said that it stood, without waiting for it to report a gap, unless that has been done too often.
     pub fn send_again(&mut self, now: Moment, holder: SiteId, outbox: &Outbox) {
-        if let Some(cursor) = self.cursors.get_mut(&holder).filter(|cursor| cursor.reseed.is_none()) {
+        if let Some(cursor) = self.cursors.get_mut(&holder)
+            && cursor.presumes_loss(now)
+        {
             cursor.rewind(now, outbox);
             self.due.insert(holder);
         }
+    }
+
+    pub fn filled_lines(&self, now: Moment) -> impl Iterator<Item = SiteId> {
+        self.cursors.iter().filter(move |(_, cursor)| cursor.pace.fills_line(now)).map(|(&holder, _)| holder)
     }
 
     /// `site` has shown that this one once had more in its log.
@@ -227,7 +233,10 @@ impl Sender {
         // By where they stand, the next hop, and whether there is room for records.
         let mut groups: BTreeMap<(StreamNumber, SiteId, bool), Vec<SiteId>> = BTreeMap::new();
         let mut tests: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
-        for holder in std::mem::take(&mut self.due).into_iter().filter(|&holder| contacts.is_active(now, holder)) {
+        for holder in std::mem::take(&mut self.due) {
+            if !contacts.is_active(now, holder) {
+                continue;
+            }
             let cursor = self.cursors.get_mut(&holder).expect("a holder is due only while it has a cursor");
             // A relay of an earlier release would drop the tags.
             let can_tag = || {
@@ -237,6 +246,9 @@ impl Sender {
                 cursor.rewind(now, &state.outbox);
             }
             if is_beat {
+                if let Some(round_trip) = contacts.round_trip(holder) {
+                    cursor.pace.note_round_trip(now, round_trip + cursor.route.excess());
+                }
                 let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
                 cursor.holds_late = own.late.keys().any(is_held);
                 cursor.is_paced = self.context.has_many_sites() && !own.late.is_empty();
@@ -248,7 +260,9 @@ impl Sender {
             }
             if is_beat && cursor.route.review(now) && cursor.reseed.is_none() {
                 tracing::info!(holder = self.context.name(holder), "the relays are late; sending direct");
-                cursor.rewind(now, &state.outbox);
+                if cursor.presumes_loss(now) {
+                    cursor.rewind(now, &state.outbox);
+                }
                 self.due.insert(holder);
                 continue;
             }
@@ -269,7 +283,11 @@ impl Sender {
             let has_records = addressed > cursor.sent;
             cursor.sent =
                 if has_records { cursor.sent.max(state.outbox.trimmed).max(needless) } else { state.outbox.last };
-            let has_room = cursor.is_window_open(tuning);
+            let has_room = cursor.is_window_open(now, tuning);
+            if has_records && cursor.pace.room(now) == 0 && !contacts.is_silent(now, holder) {
+                cursor.pace.note_held(now);
+                contacts.hurry(now, holder);
+            }
             let is_due = has_room && cursor.has_news(has_records, own.marks, self.milestone, tuning);
             if is_due || is_beat && cursor.is_quiet(now, tuning) {
                 groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
@@ -333,7 +351,9 @@ impl Sender {
         holders: &[SiteId],
         has_room: bool,
     ) -> Result<Option<Packet>, DiskError> {
-        let (state, bytes_max) = (&host.replica.state, self.context.tuning.sizes.packet_bytes);
+        let (state, tuning) = (&host.replica.state, &self.context.tuning);
+        let allowed = holders.iter().map(|holder| self.cursors[holder].pace.message_bytes_max(host.now));
+        let bytes_max = allowed.fold(tuning.sizes.packet_bytes, usize::min);
         let Some(mut packet) = self.empty_packet(host, sent) else { return Ok(None) };
         if has_room {
             for record in self.recent.read(&*host.replica.view.store, sent, state.outbox.last, bytes_max)? {

@@ -147,7 +147,7 @@ impl Fills {
         }
         for (&holder, pass) in self.passes.iter_mut().filter(|(holder, pass)| is_served(**holder, pass)) {
             let Some(leader) = contacts.leader(holder) else { continue };
-            let chunks = pass.window.take_due(now, tuning);
+            let chunks = pass.window.take_due(now, contacts.round_trip(holder).unwrap_or_default(), tuning);
             host.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Fill(chunk))));
         }
         Ok(if has_more { self.rest_until } else { Moment::MAX })

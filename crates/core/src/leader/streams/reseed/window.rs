@@ -3,11 +3,13 @@
 //! The holder takes chunks only in order. If it confirms nothing for a while, all of them are sent again (go-back-N).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidemark_base::Moment;
 use tidemark_wire::stream::ReseedProgress;
 
 use crate::Tuning;
+use crate::leader::streams::pace::Pace;
 
 /// Keeps a repeat of the whole window from holding up the node's thread.
 const CHUNKS_AT_ONCE_MAX: usize = 4;
@@ -18,13 +20,22 @@ pub(in crate::leader) struct Window<Chunk> {
     bytes: usize,
     /// How many from the front are on their way.
     sent_count: usize,
-    /// When to take those for lost. Unset until the wait for the present front has begun.
-    resend_at: Option<Moment>,
+    /// Unset until the wait for the present front has begun.
+    awaited_since: Option<Moment>,
+    confirmed_count: u64,
+    pace: Pace,
 }
 
 impl<Chunk> Default for Window<Chunk> {
     fn default() -> Self {
-        Self { chunks: VecDeque::new(), bytes: 0, sent_count: 0, resend_at: None }
+        Self {
+            chunks: VecDeque::new(),
+            bytes: 0,
+            sent_count: 0,
+            awaited_since: None,
+            confirmed_count: 0,
+            pace: Pace::default(),
+        }
     }
 }
 
@@ -39,10 +50,10 @@ impl<Chunk: Clone> Window<Chunk> {
 
     /// The pieces of one large update may be far more than can be on their way at once. And a holder drops what would overflow
     /// its backlog, after which nothing gets through until the repeat.
-    pub fn can_send(&self, tuning: &Tuning) -> bool {
+    pub fn can_send(&self, now: Moment, tuning: &Tuning) -> bool {
         let sent_bytes: usize = self.chunks.range(..self.sent_count).map(|(.., bytes)| bytes).sum();
         let bytes_max = tuning.sizes.in_flight_bytes_max.min(tuning.sizes.backlog_bytes_max as usize / 2);
-        self.sent_count < self.chunks.len() && sent_bytes < bytes_max
+        self.sent_count < self.chunks.len() && sent_bytes < bytes_max && self.pace.room(now) > 0
     }
 
     pub fn push(&mut self, progress: ReseedProgress, chunk: Chunk, bytes: usize) {
@@ -54,21 +65,30 @@ impl<Chunk: Clone> Window<Chunk> {
     pub fn confirm(&mut self, progress: ReseedProgress) {
         let Some(last) = self.chunks.iter().position(|(sent, ..)| *sent == progress) else { return };
         self.bytes -= self.chunks.drain(..=last).map(|(.., bytes)| bytes).sum::<usize>();
-        (self.sent_count, self.resend_at) = (self.sent_count.saturating_sub(last + 1), None);
+        self.confirmed_count += last as u64 + 1;
+        (self.sent_count, self.awaited_since) = (self.sent_count.saturating_sub(last + 1), None);
     }
 
-    /// The chunks to send now.
-    pub fn take_due(&mut self, now: Moment, tuning: &Tuning) -> Vec<Chunk> {
-        if self.resend_at.take_if(|at| now >= *at).is_some() {
+    /// The chunks to send now. `round_trip` is that of the last ping, which has waited behind any that were on their way.
+    pub fn take_due(&mut self, now: Moment, round_trip: Duration, tuning: &Tuning) -> Vec<Chunk> {
+        self.pace.note_arrived(now, self.confirmed_count);
+        self.pace.note_round_trip(now, round_trip);
+        if self.awaited_since.take_if(|since| now.since(*since) >= 2 * tuning.timeouts.silence + round_trip).is_some() {
             self.sent_count = 0;
+            self.pace.note_loss();
         }
         if !self.chunks.is_empty() {
-            self.resend_at.get_or_insert(now + 2 * tuning.timeouts.silence);
+            self.awaited_since.get_or_insert(now);
         }
         let mut due = Vec::new();
-        while due.len() < CHUNKS_AT_ONCE_MAX && self.can_send(tuning) {
-            due.push(self.chunks[self.sent_count].1.clone());
+        while due.len() < CHUNKS_AT_ONCE_MAX && self.can_send(now, tuning) {
+            let (_, chunk, bytes) = &self.chunks[self.sent_count];
             self.sent_count += 1;
+            self.pace.note_sent(now, self.confirmed_count + self.sent_count as u64, *bytes);
+            due.push(chunk.clone());
+        }
+        if self.sent_count < self.chunks.len() && self.pace.room(now) == 0 {
+            self.pace.note_held(now);
         }
         due
     }

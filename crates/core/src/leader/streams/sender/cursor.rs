@@ -1,7 +1,9 @@
 //! Where one holder stands in this site's stream, and when it is due another packet.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use tidemark_base::repair::Budget;
 use tidemark_base::{Moment, Position, SiteId, Tick};
 use tidemark_wire::message::Progress;
 use tidemark_wire::promises::Marks;
@@ -9,9 +11,13 @@ use tidemark_wire::stream::{Packet, StreamNumber};
 
 use crate::Tuning;
 use crate::context::Context;
+use crate::leader::streams::pace::Pace;
 use crate::leader::streams::reseed::Reseed;
 use crate::leader::streams::route::{Haste, Route};
 use crate::site::Outbox;
+
+/// For going back before the holder has reported a gap, which saves a round trip if what was under way is really lost.
+const GUESSES: Budget = Budget::new(3, Duration::from_secs(3));
 
 pub(super) struct Cursor {
     pub confirmed: StreamNumber,
@@ -31,6 +37,10 @@ pub(super) struct Cursor {
     pub urgent: StreamNumber,
     sent_at: Moment,
     rewound_at: Moment,
+    guesses: Budget,
+    reported_at: Moment,
+    /// What the line allows. The rest bounds what the holder has yet to commit.
+    pub pace: Pace,
     in_flight: VecDeque<(StreamNumber, usize)>,
     in_flight_bytes: usize,
     pub route: Route,
@@ -66,6 +76,9 @@ impl Cursor {
             urgent: StreamNumber(0),
             sent_at: Moment(0),
             rewound_at: now,
+            guesses: GUESSES,
+            reported_at: now,
+            pace: Pace::default(),
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             route: Route::new(context, now, holder),
@@ -93,7 +106,11 @@ impl Cursor {
     }
 
     /// Returns whether the stream must go back, because a packet was lost or a reseed has ended.
-    pub fn note_progress(&mut self, progress: &Progress) -> bool {
+    pub fn note_progress(&mut self, now: Moment, progress: &Progress, tuning: &Tuning) -> bool {
+        if now.since(std::mem::replace(&mut self.reported_at, now)) >= tuning.timeouts.silence {
+            self.pace.note_return(now);
+        }
+        self.pace.note_arrived(now, progress.accepted.0);
         self.confirmed = self.confirmed.max(progress.confirmed);
         self.accepted = progress.accepted;
         self.route.note_relayed(progress.relayed);
@@ -112,8 +129,13 @@ impl Cursor {
         progress.gap > self.rewound_at
     }
 
-    pub fn is_window_open(&self, tuning: &Tuning) -> bool {
-        self.in_flight_bytes < tuning.sizes.in_flight_bytes_max
+    pub fn is_window_open(&self, now: Moment, tuning: &Tuning) -> bool {
+        self.in_flight_bytes < tuning.sizes.in_flight_bytes_max && self.pace.room(now) > 0
+    }
+
+    /// The stream has taken another way. Returns whether to send what was under way again, without waiting for a gap to show.
+    pub fn presumes_loss(&mut self, now: Moment) -> bool {
+        self.reseed.is_none() && !self.pace.fills_line(now) && self.guesses.spend(now, 1) > 0
     }
 
     /// Whether the holder is waiting for something, now that the site's marks are `marks`. Ordinary records go with a mark.
@@ -143,6 +165,7 @@ impl Cursor {
             self.after = packet.through;
             self.in_flight.push_back((packet.through, bytes));
             self.in_flight_bytes += bytes;
+            self.pace.note_sent(now, packet.through.0, bytes);
         }
         after
     }
@@ -153,5 +176,6 @@ impl Cursor {
         (self.sent, self.after, self.urgent) = (self.accepted, self.accepted, outbox.last);
         (self.marks, self.rewound_at, self.in_flight_bytes) = (Marks::default(), now, 0);
         self.in_flight.clear();
+        self.pace.note_loss();
     }
 }
