@@ -52,7 +52,9 @@ mod start;
 mod tls;
 mod warrant;
 
-pub use admin::{Activity, AdminClient, AdminRefusal, DiskStatus, HotRow, NodeStatus, PeerStatus, Plans, ScrubStatus};
+pub use admin::{
+    Activity, AdminClient, AdminRefusal, DiskStatus, HotRow, NodeStatus, PeerStatus, Plans, RecentWrites, ScrubStatus,
+};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use listeners::is_loopback;

@@ -19,11 +19,13 @@ mod client;
 mod metrics;
 mod monitor;
 mod plans;
+mod recent_writes;
 mod routes;
 mod status;
 
 pub use client::{AdminClient, AdminRefusal};
 pub use monitor::{Activity, HotRow, Monitor};
 pub use plans::Plans;
+pub use recent_writes::RecentWrites;
 pub use routes::Admin;
 pub use status::{DiskStatus, Expiries, NodeStatus, PeerStatus, ScrubStatus};

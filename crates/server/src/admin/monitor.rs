@@ -16,6 +16,7 @@ use tidemark_front::{Tally, Traffic};
 use tokio::sync::Mutex;
 
 use super::metrics::Reading;
+use super::recent_writes::Readings;
 use super::{Admin, NodeStatus};
 use crate::clock;
 use crate::directory::Directory;
@@ -30,6 +31,7 @@ pub struct Monitor {
     tally: Arc<Tally>,
     hot_rows: Arc<HotRows>,
     metrics: Mutex<Option<(Instant, String)>>,
+    pub(super) readings: Readings,
     /// In seconds since 1970, or 0.
     pub(super) last_backup: AtomicU64,
 }
@@ -51,7 +53,19 @@ pub struct HotRow {
 
 impl Monitor {
     pub fn new(directory: Arc<Directory>, node: NodeId, tally: Arc<Tally>, hot_rows: Arc<HotRows>) -> Self {
-        Self { directory, node, tally, hot_rows, metrics: Mutex::default(), last_backup: 0.into() }
+        Self {
+            directory,
+            node,
+            tally,
+            hot_rows,
+            metrics: Mutex::default(),
+            readings: Readings::default(),
+            last_backup: 0.into(),
+        }
+    }
+
+    pub(super) async fn keep_readings(&self) {
+        self.readings.keep(|| self.tally.read(&self.directory.plan().placement)).await;
     }
 }
 

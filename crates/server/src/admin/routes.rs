@@ -60,6 +60,8 @@ impl Admin {
     pub async fn serve(self, listener: TcpListener) {
         let tls = self.tls.clone();
         let admin = Arc::new(self);
+        let watched = admin.clone();
+        tokio::spawn(async move { watched.monitor.keep_readings().await });
         let router = Router::new()
             .route("/status", get(status))
             .route("/activity", get(monitor::activity))
@@ -105,6 +107,7 @@ impl Admin {
             uptime_seconds: self.started.elapsed().as_secs(),
             client_connections: self.clients.count(),
             peers,
+            recent_writes: self.monitor.readings.recent(),
             disk: *self.disk.borrow(),
             scrub: self.scrubber.status(),
             stalls: self.recorder.stalls().into_iter().map(|(cause, count)| (cause.name().to_owned(), count)).collect(),

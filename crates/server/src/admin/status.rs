@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidemark_core::Status;
 
+use super::RecentWrites;
 use crate::release::Release;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ pub struct NodeStatus {
     pub scrub: ScrubStatus,
     /// How many the flight recorder has seen since the node started, by cause.
     pub stalls: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub recent_writes: RecentWrites,
 }
 
 impl NodeStatus {

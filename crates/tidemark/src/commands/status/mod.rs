@@ -1,6 +1,7 @@
 //! `tidemark status`: what is wrong, and then a line for each site. Fourteen sites fit one screen.
 
 mod details;
+mod refusals;
 mod site;
 mod troubles;
 
