@@ -138,6 +138,11 @@ impl Settings {
         self.note_change("in_hot_standby");
     }
 
+    /// Some drivers ask for `transaction_read_only` instead, which in PostgreSQL follows from this.
+    pub fn is_reported_as_standby(&self) -> bool {
+        self.others.contains_key("in_hot_standby")
+    }
+
     /// `name` is in lower case, here and below.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         if name.len() > NAME_BYTES_MAX {

@@ -308,7 +308,8 @@ impl<H: Host> Session<H> {
             "is_superuser" => Some(settings::show_bool(self.runner.is_administrator())),
             "session_authorization" => Some(self.user.clone()),
             "transaction_read_only" => {
-                Some(settings::show_bool(self.block.is_read_only(self.settings.default_read_only)))
+                let is_read_only = self.block.is_read_only(self.settings.default_read_only);
+                Some(settings::show_bool(is_read_only || self.settings.is_reported_as_standby()))
             }
             _ => self.history.show(name, &location.plan.placement).or_else(|| self.settings.show(name)),
         }

@@ -1,0 +1,45 @@
+"""With `tidemark.prefer_leader`, a JDBC login fails after the lead has moved, although the new leader is among its hosts.
+
+Class: outage
+Promise: docs/drivers.md: a node "refuses that login with 57P03, and the driver moves on to its next host".
+Cause: the driver takes a refused login for a dead host, and leaves that host out for 10 s. No answer of the server changes that.
+Right outcome: with the URL that the manual gives for JDBC, the login succeeds.
+"""
+
+from pathlib import Path
+from urllib.parse import urlparse
+
+from common import *
+
+JAVA = """import java.sql.*;
+public class Main { public static void main(String[] a) {
+    for (var input = new java.util.Scanner(System.in); input.hasNextLine(); input.nextLine())
+        try (var connection = DriverManager.getConnection(a[0])) { System.out.println("ok"); }
+        catch (SQLException error) { System.out.println(error.getSQLState()); }
+} }"""
+options = re.search(r"(?m)^jdbc:\S+\?(\S*prefer_leader\S*)$", Path(__file__).parents[3].joinpath("docs/drivers.md").read_text())[
+    1
+]
+
+with cluster("[sites]\nA = 3\n", "--memory", "256") as (folder, sites):
+    site, dsn = sites["A"], urlparse(re.sub(r"@[^/]*", "@host", sites["A"]["dsn"]))
+    old = leader(folder, "A", site["nodes"])
+    others = [node for node in site["nodes"] if node is not old]
+    hosts = ",".join(f"{node['host']}:{node['port']}" for node in [*others, old])
+    Path(folder, "Main.java").write_text(JAVA)
+    url = f"jdbc:postgresql://{hosts}/tidemark?user={dsn.username}&password={dsn.password}&{options}"
+    command = ["java", "-cp", "/usr/share/java/postgresql.jar", f"{folder}/Main.java", url]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1) as program:
+
+        def log_in():
+            program.stdin.write("\n")
+            return program.stdout.readline().strip()
+
+        seen = [log_in()]
+        tidemark(folder, "fault", "pause", old["name"]).check_returncode()
+        time.sleep(1.5)
+        leader(folder, "A", others)
+        tidemark(folder, "fault", "resume", old["name"]).check_returncode()
+        time.sleep(1)
+        seen += [log_in(), log_in()]
+verdict(seen != ["ok"] * 3, f"before and after the lead moved, JDBC's logins got {seen}")
