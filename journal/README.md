@@ -95,6 +95,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A site that wakes must not trust its copies](woken-site.md)
 - [A leader that has lost its links](leaders-links.md)
 - [Detours round a cut link](detours.md)
+- [Bad lines, and repair that does not feed itself](bad-lines.md)
 - [A standby](standby.md)
 - [Gathering a lost port's rows without emptying a copy](gathering.md)
 - [A review of the commit path](review-of-the-commit-path.md)

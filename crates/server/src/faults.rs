@@ -22,6 +22,12 @@ pub struct Faults {
     pub jitter_ms: f64,
     /// By site: an extra delay on all that it sends to other sites.
     pub slow_ms: BTreeMap<String, u64>,
+    /// By site: the most that any one node sends to it, or sends from it to other sites. The rest queues.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub thin_kbit: BTreeMap<String, u64>,
+    /// By site: how much longer a connection between it and another site takes to make.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub handshake_ms: BTreeMap<String, u64>,
     pub cuts: Vec<Cut>,
 }
 

@@ -35,6 +35,12 @@ pub enum Fault {
     SlowSite(SiteId, Duration),
     /// The same for what one node sends to other sites.
     SlowUplink(NodeId, Duration),
+    /// Limits a site's line to so many kilobits a second, each way; zero ends it.
+    ThinLine(SiteId, u64),
+    /// All of a site's connections to others must be made again, which takes this long.
+    SlowHandshakes(SiteId, Duration),
+    /// Adds up to this much to each message between sites; zero ends it.
+    Jitter(Duration),
     SlowDisk(NodeId, Duration),
     /// Leaves the node less free space than its reserve.
     DiskFull(NodeId, bool),
@@ -117,6 +123,9 @@ impl Simulation {
             Fault::MendLinks(from, to) => self.network.cut_links.mend(&from, &to),
             Fault::SlowUplink(node, delay) => drop(self.network.slow_nodes.insert(node, delay)),
             Fault::SlowSite(site, delay) => drop(self.network.slow_sites.insert(site, delay)),
+            Fault::ThinLine(site, kilobits_per_second) => self.network.lines.limit(site, kilobits_per_second),
+            Fault::SlowHandshakes(site, length) => self.network.lines.reconnect(site, self.now + length),
+            Fault::Jitter(jitter) => self.network.far_jitter = jitter,
             Fault::SlowDisk(node, delay) => self.machine_mut(node).disk_delay = delay,
             Fault::DiskFull(node, is_full) => {
                 self.machine_mut(node).disk.is_full = is_full;
@@ -272,6 +281,11 @@ impl Simulation {
             Fault::Mend(from, to) => format!("mended from {} to {}", names(from), names(to)),
             Fault::SlowUplink(node, delay) => format!("{} sends to other sites {delay:?} late", self.name(*node)),
             Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),
+            Fault::ThinLine(site, rate) => format!("{} has {rate} kbit/s", self.placement().site_name(*site)),
+            Fault::SlowHandshakes(site, length) => {
+                format!("{} takes {length:?} to reconnect", self.placement().site_name(*site))
+            }
+            Fault::Jitter(jitter) => format!("links jitter by {jitter:?}"),
             Fault::SlowDisk(node, delay) => format!("the disk of {} takes {delay:?} more", self.name(*node)),
             Fault::DiskFull(node, is_full) => format!("the disk of {} is full: {is_full}", self.name(*node)),
             Fault::Quota(node, kind, is) => format!("{kind:?} writes of {} are over quota: {is}", self.name(*node)),

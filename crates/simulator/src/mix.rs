@@ -293,6 +293,21 @@ impl Mix {
         mix
     }
 
+    /// Any mix but those about disks, with bad lines among its faults.
+    pub(crate) fn draw_with_bad_lines(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed.rotate_left(48));
+        let theme = dice.pick(&[Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Lanes, Theme::Outages]);
+        let mut mix = Self::draw_themed(seed, false, Some(theme));
+        mix.faults.kinds.truncate(dice.below(4));
+        mix.faults.kinds.extend([Kind::ThinLine, Kind::ThinLine, Kind::SlowHandshakes, Kind::Jitter, Kind::LinkCuts]);
+        mix
+    }
+
+    /// Such a run ends with a check that repair has ended.
+    pub(crate) fn has_bad_lines(&self) -> bool {
+        self.faults.kinds.contains(&Kind::ThinLine)
+    }
+
     fn draw_themed(seed: u64, is_even: bool, wanted: Option<Theme>) -> Self {
         let dice = &mut Dice::new(seed);
         let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Outages, Theme::Restarts];

@@ -59,6 +59,10 @@ pub enum Kind {
     SlowSite,
     /// One node's links to other sites are cut or slow, while those within its site are sound.
     Uplink,
+    /// A site's line carries little, perhaps after an outage that has left it a backlog.
+    ThinLine,
+    SlowHandshakes,
+    Jitter,
     SlowDisk,
     DiskFull,
     Quota,
@@ -166,6 +170,19 @@ impl Simulation {
             Kind::Uplink => {
                 let far = self.nodes().into_iter().filter(|other| other.site != node.site).collect();
                 self.directions(vec![node], far).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length));
+            }
+            Kind::ThinLine => {
+                if self.dice.chance(0.5) {
+                    self.cut_site(node.site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length / 2));
+                }
+                // Pings and marks alone take about 100 kbit/s for each other site.
+                let rate = self.dice.pick(&[60, 150, 400, 2000]) * self.placement().site_count() as u64;
+                self.during(2 * length, Fault::ThinLine(node.site, rate), Fault::ThinLine(node.site, 0));
+            }
+            Kind::SlowHandshakes => self.inject(Fault::SlowHandshakes(node.site, length))?,
+            Kind::Jitter => {
+                let jitter = self.dice.millis(50..=500);
+                self.during(2 * length, Fault::Jitter(jitter), Fault::Jitter(Duration::ZERO));
             }
             Kind::SlowSite => {
                 let delay = Duration::from_millis(self.dice.pick(&[30, 100, 300, 1000, 2500]));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_base::{NodeId, SiteId};
 use tidemark_core::Message;
 
+use crate::lines::Lines;
 use crate::program::{decode, encode};
 use crate::simulation::{Event, Simulation};
 
@@ -34,6 +35,9 @@ pub struct Network {
     pub slow_sites: BTreeMap<SiteId, Duration>,
     /// What is added to all that one node sends to other sites.
     pub slow_nodes: BTreeMap<NodeId, Duration>,
+    /// What is added to the weather's jitter between sites.
+    pub far_jitter: Duration,
+    pub lines: Lines,
     /// When the last message arrives that was repeated or held back.
     pub stragglers_until: Duration,
     tap: Option<Tap>,
@@ -117,9 +121,10 @@ impl Network {
     }
 
     pub fn heal(&mut self) {
-        (self.weather, self.cuts, self.cut_links) = Default::default();
+        (self.weather, self.cuts, self.cut_links, self.far_jitter) = Default::default();
         self.slow_sites.clear();
         self.slow_nodes.clear();
+        self.lines.heal();
     }
 }
 
@@ -155,14 +160,17 @@ impl Simulation {
             self.note(&bytes);
             message = decode(&bytes);
         }
+        let is_far = from.site != to.site;
+        let leaves_at =
+            if is_far { self.network.lines.cross(self.now, [from.site, to.site], &message) } else { self.now };
         if self.dice.chance(weather.duplication) {
             let delay = self.dice.pick(&[LOCAL_DELAY, Duration::from_millis(100), STRAGGLER_DELAY_MAX]);
-            let at = self.arrival(from, to) + self.dice.up_to(delay);
+            let at = self.arrival(leaves_at, from, to) + self.dice.up_to(delay);
             self.network.stragglers_until = self.network.stragglers_until.max(at);
             self.network.note_delay(from, to, &message, at - self.now);
             self.schedule_at(at, Event::Deliver { from, to, message: message.clone() });
         }
-        let mut at = self.arrival(from, to);
+        let mut at = self.arrival(leaves_at, from, to);
         if self.dice.chance(weather.straggling) {
             at += self.dice.up_to(STRAGGLER_DELAY_MAX);
             self.network.stragglers_until = self.network.stragglers_until.max(at);
@@ -171,13 +179,13 @@ impl Simulation {
         self.schedule_at(at, Event::Deliver { from, to, message });
     }
 
-    fn arrival(&mut self, from: NodeId, to: NodeId) -> Duration {
+    fn arrival(&mut self, leaves_at: Duration, from: NodeId, to: NodeId) -> Duration {
         let Weather { jitter, reorders, .. } = self.network.weather;
-        let mut at = self.now + LOCAL_DELAY + self.dice.up_to(LOCAL_DELAY);
+        let mut at = leaves_at + LOCAL_DELAY + self.dice.up_to(LOCAL_DELAY);
         if from.site == to.site {
             at += self.dice.up_to(jitter / 8);
         } else {
-            at += self.mix.plan.round_trip(from.site, to.site) / 2 + self.dice.up_to(jitter);
+            at += self.mix.plan.round_trip(from.site, to.site) / 2 + self.dice.up_to(jitter + self.network.far_jitter);
         }
         at += self.network.slow_sites.get(&from.site).filter(|_| from.site != to.site).copied().unwrap_or_default();
         at += self.network.slow_nodes.get(&from).filter(|_| from.site != to.site).copied().unwrap_or_default();

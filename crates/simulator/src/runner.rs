@@ -96,6 +96,11 @@ pub fn run_carrying_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, Mix::draw_carrying)
 }
 
+/// A run with thin lines, slow handshakes and jitter, after which repair must end.
+pub fn run_lines_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, Mix::draw_with_bad_lines)
+}
+
 /// A run with fifty sites.
 pub fn run_world_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, Mix::draw_world)

@@ -214,6 +214,9 @@ impl Simulation {
         }
         self.check_history()?;
         recovery?;
+        if self.mix.has_bad_lines() {
+            self.check_amplification()?;
+        }
         if self.mix.faults.has_finale && !self.mix.has_sql {
             self.play_finale()?;
         }

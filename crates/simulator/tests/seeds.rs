@@ -3,8 +3,9 @@
 mod search;
 
 use tidemark_simulator::{
-    Failure, Path, Report, run_carrying_seed, run_cursor_seed, run_even_seed, run_mixed_seed, run_mixed_unique_seed,
-    run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed, run_upgrading_seed,
+    Failure, Path, Report, run_carrying_seed, run_cursor_seed, run_even_seed, run_lines_seed, run_mixed_seed,
+    run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
+    run_upgrading_seed,
 };
 
 const SEEDS: u64 = 1000;
@@ -32,6 +33,13 @@ fn sites_that_carry_each_other_keep_every_promise() {
     for path in [Path::Suspended, Path::Carried, Path::Reseeded, Path::SchemaChanged, Path::UpdateStaged] {
         assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
     }
+}
+
+#[test]
+fn bad_lines_break_no_promise_and_repair_ends_with_them() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_lines_seed, 0..60, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

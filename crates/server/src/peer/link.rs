@@ -93,6 +93,11 @@ impl Link {
         }
     }
 
+    /// The thin line for which frames were queueing is thin no more.
+    pub fn stop_queueing(&mut self, now: Moment) {
+        self.held.iter_mut().for_each(|(sent, _)| *sent = now.min(*sent));
+    }
+
     /// Returns how many frames there were.
     pub fn drop_held(&mut self) -> u64 {
         self.held_bytes = 0;

@@ -20,6 +20,9 @@ pub struct LinkFaults {
     /// By the site sent to.
     delays: BTreeMap<SiteId, Duration>,
     jitter: Duration,
+    /// By the site whose line it is.
+    thin_kbit: BTreeMap<SiteId, u64>,
+    handshake_ms: BTreeMap<SiteId, u64>,
     cut_to: BTreeSet<NodeId>,
     cut_from: BTreeSet<NodeId>,
     /// Senders and receivers between which no detour gets through either.
@@ -32,6 +35,10 @@ impl LinkFaults {
         let (peers, node) = (config.directory.peers(), config.node);
         ensure!((0.0..=DELAY_MS_MAX as f64).contains(&faults.jitter_ms), "the jitter must be from 0 to an hour");
         ensure!(faults.slow_ms.values().all(|&ms| ms <= DELAY_MS_MAX), "a site can be slowed by an hour at most");
+        ensure!(faults.thin_kbit.values().all(|&kbit| kbit > 0), "a thin line must carry something");
+        let by_id = |by_name: &BTreeMap<String, u64>| {
+            peers.iter().filter_map(|(node, peer)| Some((node.site, *by_name.get(&peer.site_name)?))).collect()
+        };
         let slow = Duration::from_millis(faults.slow_ms.get(&peers[&node].site_name).copied().unwrap_or(0));
         let delay = |site, peer: &Peer| match site == node.site {
             true => Duration::ZERO,
@@ -42,6 +49,8 @@ impl LinkFaults {
             site: node.site,
             delays: peers.iter().map(|(other, peer)| (other.site, delay(other.site, peer))).collect(),
             jitter: Duration::from_secs_f64(faults.jitter_ms / 1000.0),
+            thin_kbit: by_id(&faults.thin_kbit),
+            handshake_ms: by_id(&faults.handshake_ms),
             ..Self::default()
         };
         let nodes_named = |names: &BTreeSet<String>| -> BTreeSet<NodeId> {
@@ -72,6 +81,20 @@ impl LinkFaults {
             true => Duration::ZERO,
             false => self.jitter.mul_f64(random.random()),
         }
+    }
+
+    /// The site with the thinnest line on the way to a node, and what that carries in kilobits a second.
+    pub fn thin_line(&self, to: NodeId) -> Option<(SiteId, u64)> {
+        self.at_ends(&self.thin_kbit, to).min_by_key(|(_, kbit)| *kbit)
+    }
+
+    pub fn handshake_delay(&self, to: NodeId) -> Duration {
+        Duration::from_millis(self.at_ends(&self.handshake_ms, to).map(|(_, ms)| ms).max().unwrap_or(0))
+    }
+
+    fn at_ends(&self, by_site: &BTreeMap<SiteId, u64>, to: NodeId) -> impl Iterator<Item = (SiteId, u64)> {
+        let ends = [self.site, to.site].into_iter().filter(move |_| to.site != self.site);
+        ends.filter_map(|site| Some((site, *by_site.get(&site)?)))
     }
 
     pub fn cuts_to(&self, peer: NodeId) -> bool {

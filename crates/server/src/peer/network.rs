@@ -54,6 +54,8 @@ pub struct Network {
     sockets: Sockets,
     faults: Arc<LinkFaults>,
     jitter: ChaCha8Rng,
+    /// When the queue of each line that has been made thin will be empty.
+    thin_lines: FxHashMap<SiteId, Moment>,
     links: FxHashMap<NodeId, Link>,
     /// Each is the `sending` or the `previous` of its peer's link, or is `displaced`.
     connections: FxHashMap<Token, Connection>,
@@ -96,6 +98,7 @@ impl Network {
             sockets: Sockets::new(poller)?,
             faults,
             jitter: ChaCha8Rng::from_seed(random_bytes()),
+            thin_lines: FxHashMap::default(),
             links: FxHashMap::default(),
             connections: FxHashMap::default(),
             displaced: Vec::new(),
@@ -162,13 +165,23 @@ impl Network {
         }
         link.note_sending(now);
         let sent = now + self.faults.jitter(to, &mut self.jitter);
+        let thin_line = self.faults.thin_line(to);
         let framed = match connection {
-            Some(connection) if sent + self.faults.delay(to) == now && link.held_bytes() == 0 => {
+            Some(connection)
+                if sent + self.faults.delay(to) == now && link.held_bytes() == 0 && thin_line.is_none() =>
+            {
                 frame::append(message, connection.output())
             }
             _ => {
                 let mut frame = Vec::new();
-                frame::append(message, &mut frame).map(|()| link.hold(sent, frame))
+                frame::append(message, &mut frame).map(|()| {
+                    let crossed = thin_line.map_or(now, |(site, kbit)| {
+                        let free_at = self.thin_lines.entry(site).or_default();
+                        *free_at = now.max(*free_at) + Duration::from_micros(8000 * frame.len() as u64 / kbit);
+                        *free_at
+                    });
+                    link.hold(crossed + sent.since(now), frame)
+                })
             }
         };
         if let Err(error) = framed {
@@ -356,6 +369,11 @@ impl Network {
     pub fn set_faults(&mut self, faults: Arc<LinkFaults>) {
         for (_, link) in self.links.iter_mut().filter(|(peer, _)| faults.cuts_to(**peer)) {
             link.drop_held();
+        }
+        let is_widened = |peer| self.faults.thin_line(peer).is_some() && faults.thin_line(peer).is_none();
+        for (_, link) in self.links.iter_mut().filter(|(peer, _)| is_widened(**peer)) {
+            link.stop_queueing(clock::now());
+            self.thin_lines.clear();
         }
         self.faults = faults;
         self.active.values_mut().for_each(|activity| activity.idle_until = Moment(0));

@@ -122,6 +122,20 @@ fn every_node_of_a_neighbouring_site_is_dialed_before_there_is_anything_to_send(
 }
 
 #[test]
+fn messages_queue_for_a_thin_line_at_either_end() {
+    for site in ["A", "B"] {
+        let (mut near, far) = joined("A-1", "B-1");
+        near.inject(&Faults { no_link_delays: true, thin_kbit: [(site.into(), 80)].into(), ..Faults::default() });
+        (0..2).for_each(|_| near.send(at(0), &far, &"x".repeat(1000)));
+        let kilobytes_sent = [99, 110, 210].map(|now| {
+            near.flush(at(now));
+            near.network.status()[0].bytes_sent / 1000
+        });
+        assert_eq!(kilobytes_sent, [0, 1, 2]);
+    }
+}
+
+#[test]
 fn jitter_keeps_the_order() {
     let (mut near, mut far) = joined("A-1", "B-1");
     near.inject(&Faults { jitter_ms: 500.0, ..Faults::default() });

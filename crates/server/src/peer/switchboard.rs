@@ -221,7 +221,13 @@ impl Switchboard {
             timeouts::prepare(&socket)?;
             timeouts::set_patience((&socket).into(), KNOCK_INTERVAL + patience(self.round_trip(peer, knocked)))?;
             let began = Instant::now();
-            let call = self.handshake.call(socket, peer, purpose);
+            let call = async {
+                let delay = self.injector.links().handshake_delay(peer);
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                self.handshake.call(socket, peer, purpose).await
+            };
             let mut wire = timeout(HANDSHAKE_MAX, call).await.context("it does not say who it is")??;
             wire.round_trip = self.round_trip(peer, knocked.min(began.elapsed() / 2));
             Ok(wire)

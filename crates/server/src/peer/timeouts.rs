@@ -19,7 +19,8 @@ pub const IDLE_PATIENCE: Duration = Duration::from_secs(30);
 pub fn prepare(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     // For connections on which this end has nothing to send.
-    SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(SECOND).with_interval(SECOND).with_retries(2))
+    SockRef::from(socket)
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(SECOND).with_interval(SECOND).with_retries(2))
 }
 
 pub fn probe_seldom(socket: SockRef) -> io::Result<()> {

@@ -3,6 +3,7 @@
 // Scripts hold steps back and plant mistakes, which only a debug build can.
 #![cfg(debug_assertions)]
 
+mod bad_lines;
 mod between_sites;
 mod bugs;
 mod busy_site;

@@ -1,6 +1,6 @@
 //! `tidemark fault`. It returns once the fault is in force, and asking twice does no harm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -61,10 +61,18 @@ enum Fault {
         #[arg(long)]
         one_way: bool,
     },
-    /// End the partition and all cuts. `slow` and `jitter` stay
+    /// End the partition and all cuts. `slow`, `thin`, `handshake` and `jitter` stay
     Heal,
     /// Add a delay to everything that a site sends; 0 ends it
     Slow {
+        site: String,
+        #[arg(value_parser = clap::value_parser!(u64).range(..=3_600_000))]
+        ms: u64,
+    },
+    /// Limit what each node sends to a site, or from it to others, to KBIT kilobits a second. The rest queues; 0 ends it
+    Thin { site: String, kbit: u64 },
+    /// Make each new connection between a site and another take MS longer; 0 ends it
+    Handshake {
         site: String,
         #[arg(value_parser = clap::value_parser!(u64).range(..=3_600_000))]
         ms: u64,
@@ -116,13 +124,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             say!("Healed.");
         }
         Fault::Slow { site, ms } => {
-            ensure!(roster.named(&site)?[0].site == site, "`{site}` is a node; only a whole site can be slowed");
-            let change = |faults: &mut Faults| {
-                faults.slow_ms.insert(site.clone(), ms);
-                faults.slow_ms.retain(|_, ms| *ms > 0);
-            };
-            change_faults(folder, roster, change).await?;
+            set_for_site(folder, roster, (&site, ms), |faults| &mut faults.slow_ms).await?;
             say!("{site} sends with {ms} ms of extra delay.");
+        }
+        Fault::Thin { site, kbit } => {
+            set_for_site(folder, roster, (&site, kbit), |faults| &mut faults.thin_kbit).await?;
+            match kbit {
+                0 => say!("{site}'s line has no limit."),
+                _ => say!("{site}'s line carries {kbit} kbit/s."),
+            }
+        }
+        Fault::Handshake { site, ms } => {
+            set_for_site(folder, roster, (&site, ms), |faults| &mut faults.handshake_ms).await?;
+            say!("New connections to and from {site} take {ms} ms longer.");
         }
         Fault::Jitter { ms } => {
             change_faults(folder, roster, |faults| faults.jitter_ms = ms.into()).await?;
@@ -130,6 +144,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Zero ends the fault.
+async fn set_for_site(
+    folder: &Folder,
+    roster: &Roster,
+    (site, amount): (&str, u64),
+    amounts: fn(&mut Faults) -> &mut BTreeMap<String, u64>,
+) -> anyhow::Result<()> {
+    ensure!(roster.named(site)?[0].site == site, "`{site}` is a node; only a whole site can be slowed");
+    let change = |faults: &mut Faults| {
+        amounts(faults).insert(site.into(), amount);
+        amounts(faults).retain(|_, amount| *amount > 0);
+    };
+    change_faults(folder, roster, change).await
 }
 
 fn say_cut(sides: &[String], one_way: bool) {

@@ -7,6 +7,7 @@ use tidemark_core::{Status, advice_on_lost_disks};
 use tidemark_server::{Faults, NodeStatus};
 
 use super::details::{describe_backup, describe_node};
+use super::refusals;
 use super::site::{Node, Site};
 
 /// As long as a write waits for a copy before it is refused.
@@ -40,6 +41,9 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     // A site that is wholly silent has had its line.
     let nodes = sites.iter().filter(|site| site.statuses().next().is_some()).flat_map(|site| &site.nodes);
     lines.extend(nodes.filter(|node| is_unwell(node)).map(|node| format!("{}.", describe_node(node))));
+    lines.extend(refusals::by_reason(sites).into_iter().map(|(reason, sites)| {
+        format!("Writes are being REFUSED at {}, most with {reason}.", names(sites.iter().map(String::as_str)))
+    }));
     lines.extend(split_backup(sites));
     lines.extend(late_backups(sites));
     lines.extend(expiring_certificates(sites));
@@ -160,7 +164,12 @@ fn injected(faults: &Faults) -> Vec<String> {
     let slow = faults.slow_ms.iter().map(|(site, ms)| format!("Fault: {site} sends with {ms} ms of extra delay."));
     let jitter =
         (faults.jitter_ms > 0.0).then(|| format!("Fault: links have up to {} ms of jitter.", faults.jitter_ms));
-    cuts.chain(slow).chain(jitter).collect()
+    let thin = faults.thin_kbit.iter().map(|(site, kbit)| format!("Fault: {site}'s line carries {kbit} kbit/s."));
+    let handshakes = faults
+        .handshake_ms
+        .iter()
+        .map(|(site, ms)| format!("Fault: connections with {site} take {ms} ms longer to make."));
+    cuts.chain(slow).chain(thin).chain(handshakes).chain(jitter).collect()
 }
 
 fn names<'a>(all: impl IntoIterator<Item = &'a str>) -> String {

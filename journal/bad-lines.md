@@ -1,0 +1,68 @@
+# Bad lines, and repair that does not feed itself
+
+**The problem.** Faults of machines were cheap, and faults of lines were not. Real TCP over shaped lines showed a port that never caught up,
+one that never reconnected, and leaders that handed over in circles. On 16 machines, 100 ports never started. Each time the store's own
+remedy was most of the load. The simulator and `tidemark fault` had no bandwidth and no handshakes, and so could show none of it.
+
+## One design
+
+`base/src/repair.rs` has a backoff with jitter, a budget, the range of recent samples, and a patience that follows the round trip.
+
+| repair | backs off | budget | acts only if |
+| --- | --- | --- | --- |
+| Redial | 20 to 280 ms | 256, then 100 a second, for each node | The kernel has had no answer for 1 s and four measured round trips, or for 30 s on an idle connection. |
+| Search for a detour | To an eighth of its pace, at once on a troubled link | 16 bursts, then one a second, for each site | The link is quiet for longer than its own recent lapses and its excess round trip explain, and no data is arriving. |
+| Survey | Rests of 1 to 15 s | | The trouble is new. |
+| Handover | 12 s to 5 minutes, for slowness | 2, then one in 10 s, for each member | A follower is faster by twice its own noise, on a line that the stream does not fill. |
+| Sending again | After a repeat that is lost too, 8 kB until that arrives | 3 with no reported gap, then one in 3 s, for each holder | |
+
+The first few of each go at once and unchanged. That is what keeps a clean fault as cheap as it was.
+
+## Dialing
+
+| option | why not, or why |
+| --- | --- |
+| Double the patience after each timeout | A round trip of 1.5 s needs 6 s, and the tries that fail first take 9 s more. |
+| A patient handshake beside a quick one | The listener finishes half a round trip before the dialer. Dropping the loser can close a connection that the peer has taken, and within a site that looks like a death. |
+| Race only the TCP connects, and give the one handshake 10 s | Chosen. The kernel still ends it early if the line drops. |
+| Bound the dials that are open at once | Dead sites would hold the places, and DDL calls every site at once. Only *re*dials are bounded, by rate. |
+
+With a user timeout of 1 s, Linux ends an idle connection at the first lost keepalive, whatever the count of retries. Every connection was probed each
+second, and there are tens of thousands at 100 ports. We take that for the cause of the failed start, by reading: **it has not been run on separate machines again.**
+
+## Pacing
+
+| option | why not, or why |
+| --- | --- |
+| Halve the window when pings are 100 ms late | A line that has only become longer starves the stream, and so does a busy host. |
+| A window that aims at a delay, as LEDBAT's | The same, and it takes many round trips to recover. |
+| A second connection for bulk | Pings would never wait in a socket. But TCP still fills the router's queue, and the simulator could not test it. |
+| The best recent rate of delivery, times the round trip and 150 ms, as BBR's | Chosen. One late report does not shrink it, and it needs no new message. |
+
+**One guess stays.** A new detour still sends what was under way again without a reported gap, since waiting costs a round trip of the detour. That is now one paced window,
+comes out of a budget, and is not done while a backlog fills the line.
+
+## What went wrong
+
+- **Pacing alone gained almost nothing among 14 ports**, although it cured three: 34% of the others' bookings were still refused beside a bulk load. By our sums, 13 ports that
+  each look for a detour to one thin port send it over 10 Mbit/s of certificates, and probing the links of 13 detours takes 1.5 Mbit/s more.
+- A record larger than the window made the stream stop and wait, and the low rate then kept the window small. A lone record now counts as draining.
+- After a needless repeat, the report of the first copy looked like six times the line's rate. What was sent twice now measures nothing.
+- A line that became exactly 250 ms longer looked full, and the window shrank for good. A sudden rise with no burst before it is now taken for distance.
+- A detour under jitter never ended, since its link was probed only as often as the learned silence, and no run of echoes was unbroken.
+
+## Measured
+
+See the next commit.
+
+## What is left
+
+- **Large records.** A record is never split, and can have 256 kB to 1 MB. Pings wait behind one, so the loading port and the thin one lose each other. Frames that can be interleaved would cure that, in a
+  new format. Reseeds' chunks are as large, and their pacing has no test over a thin line.
+- **Marks wait behind bulk**, since they are in the stream. Nothing slows the load.
+- **A port that is 500 ms slower each way** still refuses the others' bookings for some seconds, until the pings have shown the new round trip. That is for the pings to mend.
+- Pings go to all of a site's nodes once it is quiet for 150 ms, which triples them on a bad line.
+- A connection's patience is measured once, at its handshake. One that is open when its line becomes over a second longer is made again.
+- The check of amplification compares probes with the other messages of the same 3 s. It would miss too many pings or packets.
+- Not run: the start of 100 ports on separate machines, jitter at 100 ports, the lines under `"carry"`, and 20,000 seeds. Compression was not tried.
+- Untouched: `slow_uplink_stops_plain_bookings`, `overloaded_site_gets_others_refused`, `slow_store_keeps_the_lead` and `one_full_disk_stops_site`.
