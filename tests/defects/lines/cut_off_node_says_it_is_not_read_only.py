@@ -6,7 +6,10 @@ Cause: such a node reported only `in_hot_standby`. That driver asks `SHOW transa
 Right outcome: the two agree, as in PostgreSQL. This script chooses a host as that driver does.
 """
 
-from common import *
+import contextlib
+import time
+
+from common import cluster, connect_node, leader, not_staged, sql, tidemark, verdict
 
 with cluster("[sites]\nA = 3\n", "--memory", "256") as (folder, sites):
     site, (first, *others) = sites["A"], sites["A"]["nodes"]

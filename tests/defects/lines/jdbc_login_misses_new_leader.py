@@ -6,10 +6,13 @@ Cause: the driver takes a refused login for a dead host, and leaves that host ou
 Right outcome: with the URL that the manual gives for JDBC, the login succeeds.
 """
 
+import re
+import subprocess
+import time
 from pathlib import Path
 from urllib.parse import urlparse
 
-from common import *
+from common import cluster, leader, tidemark, verdict
 
 JAVA = """import java.sql.*;
 public class Main { public static void main(String[] a) {

@@ -6,7 +6,9 @@ Cause: a call had 1 s and four of the cluster file's round trips, however long t
 Right outcome: B's write commits again once A has restarted, although a handshake takes 6 s, as over a round trip of 1.5 s.
 """
 
-from common import *
+import time
+
+from common import cluster, connect, not_staged, seconds_until_write, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 40 }\n[copies.berths]\n"*" = ["*"]\n[settings]\norder = ["A", "B"]\n'
 

@@ -6,7 +6,9 @@ Cause: it looked only at the state of nodes, copies and streams.
 Right outcome: it names the port and the reason while the refusals last, and says that all is well after them.
 """
 
-from common import *
+import time
+
+from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 
 def shows(folder, words, meanwhile):

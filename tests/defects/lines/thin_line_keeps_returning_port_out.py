@@ -6,7 +6,10 @@ Cause: pings queued behind up to 8 MiB of stream, so the port seemed quiet. Each
 Right outcome: the port catches up, it is sent little more than its backlog, and no site changes its leader.
 """
 
-from common import *
+import os
+import time
+
+from common import attempt, cluster, connect, not_staged, sql, status, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 3\nB = 1\nC = 1\n[links]\nA = { B = 80, C = 80 }\nB = { C = 80 }\n[copies.berths]\n"*" = ["*"]\n[settings]\norder = ["A", "B", "C"]\n'
 ROWS = 2000
