@@ -32,6 +32,8 @@ use crate::{DetourStatus, Message, Output};
 
 /// How long a link must answer before its detour ends, if it was really down.
 const PROBATION: Duration = Duration::from_secs(5);
+/// A cluster file may understate a round trip, and a line may get longer for good.
+const USUAL_AFTER: Duration = Duration::from_secs(60);
 /// How often a link may fall quiet and come back before that is taken for its noise.
 const LAPSES: Budget = Budget::new(4, Duration::from_secs(8));
 
@@ -60,7 +62,8 @@ struct Link {
     /// When it was last heard and when it last answered, as of the last review, and the long gaps between such times.
     times: Option<(Moment, Moment)>,
     gaps: Range<Duration>,
-    /// By how much the pings take longer than the plan says of their way, if that is beyond doubt.
+    round_trips: Range<Duration>,
+    /// By how much the pings take longer than is usual and than the plan says of their way, if that is beyond doubt.
     excess: Duration,
     lapses: Budget,
 }
@@ -68,7 +71,18 @@ struct Link {
 impl Default for Link {
     fn default() -> Self {
         let (detour, offer, echoes, probed_at, data_at, times, excess) = Default::default();
-        Self { detour, offer, echoes, probed_at, data_at, times, excess, gaps: Range::new(PROBATION), lapses: LAPSES }
+        Self {
+            detour,
+            offer,
+            echoes,
+            probed_at,
+            data_at,
+            times,
+            excess,
+            gaps: Range::new(PROBATION),
+            round_trips: Range::new(USUAL_AFTER),
+            lapses: LAPSES,
+        }
     }
 }
 
@@ -183,6 +197,10 @@ impl Detours {
         if now < self.review_at {
             return Vec::new();
         }
+        // A gap is then this node's own doing.
+        if now.since(self.review_at) > 2 * self.context.tuning.timeouts.heartbeat {
+            self.links.values_mut().for_each(|link| link.times = None);
+        }
         self.review_at = now + self.context.tuning.timeouts.heartbeat / 5;
         let mut touches = touches();
         for (site, link) in &mut self.links {
@@ -196,8 +214,9 @@ impl Detours {
             let direct = || self.context.plan.round_trip(self.node.site, touch.site);
             let planned =
                 link.detour.as_ref().map_or_else(direct, |(way, _)| round_trip(&self.context, way).max(direct()));
-            let slow = measured(touch.site).filter(|&it| is_far_slower(it, planned, Duration::ZERO));
-            link.excess = slow.map_or(Duration::ZERO, |it| it - planned);
+            let latest = measured(touch.site).inspect(|&it| link.round_trips.note(now, it)).unwrap_or_default();
+            let usual = planned + link.round_trips.least().saturating_sub(direct());
+            link.excess = if is_far_slower(latest, usual, Duration::ZERO) { latest - usual } else { Duration::ZERO };
             link.note_gaps(now, touch, usual_quiet(&self.context.tuning.timeouts));
         }
         let changed =

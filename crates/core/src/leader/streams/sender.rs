@@ -283,7 +283,7 @@ impl Sender {
             let has_records = addressed > cursor.sent;
             cursor.sent =
                 if has_records { cursor.sent.max(state.outbox.trimmed).max(needless) } else { state.outbox.last };
-            let has_room = cursor.is_window_open(now, tuning);
+            let has_room = !has_records || cursor.is_window_open(now, tuning);
             if has_records && cursor.pace.room(now) == 0 && !contacts.is_silent(now, holder) {
                 cursor.pace.note_held(now);
                 contacts.hurry(now, holder);
