@@ -126,7 +126,9 @@ impl Canvass {
         if self.is_over && host.is_cleared {
             *self = Self::default();
         }
-        self.unheard.iter().for_each(|&site| contacts.need(now, site));
+        // A site whose joining is only proposed cannot be pinged yet.
+        let known = self.unheard.iter().filter(|&&site| host.replica.context.placement().has_site(site));
+        known.for_each(|&site| contacts.need(now, site));
         if let Some(file) = context.later_file() {
             // A probe makes a new connection. The other end may not know that its old one is dead.
             let nodes = self.added.keys().flat_map(|&site| file.placement.nodes(site));
