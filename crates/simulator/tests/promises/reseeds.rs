@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage, encoding};
 use tidemark_base::{Retirement, RetirementStep};
-use tidemark_core::Outcome;
+use tidemark_core::{Message, Outcome};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Path, Simulation, Terms, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, mix, plan, start_with};
@@ -28,6 +28,44 @@ fn a_reseed_ends_although_the_stream_is_trimmed_while_its_window_is_full() -> Sc
         (300, 2000, 4000);
     mix.tuning.upkeep.window = millis(600);
     reseed_while_writing(mix)
+}
+
+/// Its new leader goes by a plan with no relays, and so gives no key for them. The stream then takes another way, and goes back.
+#[test]
+fn a_holder_that_returns_with_a_new_leader_skips_no_record_that_was_trimmed_meanwhile() -> Script {
+    for away in [0, 25] {
+        let mut mix = mix();
+        mix.tuning.sizes.stream_bytes_max = 1000;
+        let mut cluster = start_with(mix)?;
+        let (berths, [leader, follower, _]) = (cluster.place("berths", "TOP"), cluster.roles(LOW));
+        for node in [leader, follower] {
+            cluster.inject(Fault::Kill(node))?;
+        }
+        for key in 0..40 {
+            cluster.submit(members(TOP)[0], vec![Op::Put { place: berths, key, padding: 100 }])?;
+            cluster.run_for(millis(30))?;
+        }
+        cluster.run_for(millis(3000 + away))?;
+        cluster.tap(|_, _, message| withhold_relay_key(message));
+        cluster.heal()?;
+        cluster.run_for(millis(2000))?;
+        cluster.tap(|_, _, _| {});
+        cluster.settle()?;
+        assert_eq!(keys(&cluster.scan(leader, berths)).len(), 40);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+fn withhold_relay_key(message: &mut Message) {
+    let shown = format!("{message:?}");
+    let Some((_, rest)) = shown.split_once("relay_key: Some(StreamKey([") else { return };
+    let key = Vec::from_iter(rest.split([',', ']']).take(16).map(|byte| byte.trim().parse::<u8>().unwrap()));
+    let mut bytes = encoding::encode(message);
+    let start = bytes.windows(key.len()).position(|it| it == key).unwrap();
+    // With its length, for a null.
+    bytes.splice(start - 1..start + key.len(), [0xf6]);
+    *message = encoding::decode(&bytes).unwrap();
 }
 
 #[test]

@@ -278,6 +278,12 @@ impl Sender {
             if cursor.gone_back.is_some() || state.outbox.has_gone_back(holder, cursor.sent) {
                 continue;
             }
+            // It has gone back since [`Self::begin_reseeds`] looked. To go on would skip the records that are gone.
+            let cut = state.outbox.holders.get(&holder).and_then(|holder| holder.cut_short);
+            if cut.is_some_and(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
+                self.due.insert(holder);
+                continue;
+            }
             let (addressed, needless) =
                 state.outbox.holders.get(&holder).map(|it| (it.addressed, it.needless)).unwrap_or_default();
             let has_records = addressed > cursor.sent;
