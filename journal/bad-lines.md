@@ -53,7 +53,19 @@ comes out of a budget, and is not done while a backlog fills the line.
 
 ## Measured
 
-See the next commit.
+One run each unless it says otherwise, on three cores of a machine at a load of 30 to 140. The new program was a debug build, and the old one a release. Stages are cumulative.
+
+| what | at `9dc97aed` | after | by which change |
+| --- | --- | --- | --- |
+| Real TCP: down for 3 s, and back 300 ms slower | never | writes after 3.3 s | dialing |
+| 16 ports under 400 ms of jitter: elections in 30 s | about 100 | 1 | the survey |
+| Simulated, 3 ports under 100 ms of jitter: probes among all messages | not run | 40% with the margin alone, 18% with rests of up to 8 s, 11% with 15 s | the survey |
+| The same under 400 ms | not run | 42% while a detour lingered, then 12% | detours |
+| Real TCP, 3 ports: 4 MB that need 8 s | not in 60 s; 30 MB and 174 detours | 17.7 s, 8 MB and 78 detours with a window alone; 10.7 s, 4 MB and 5 detours once a backlog held off detours and packets were small | pacing |
+| Real TCP, 14 ports: a load beside a 4 Mbit/s line, others' bookings refused | 39% | 34% with pacing; 8% with small probes and no haste on a troubled link | detours |
+| The same: down for 10 s, and back at 4 Mbit/s | never, by the earlier trial | back in 2 s, and then 0.3% refused | all |
+| A cut link: the longest gap in a copy, median of five | 289 ms; one way 281 | 282 ms; one way 307, within the old range | |
+| A killed leader: the longest gap in its site's writes and in a copy, median of five | 42 and 203 ms | 47 and 167 ms | |
 
 ## What is left
 

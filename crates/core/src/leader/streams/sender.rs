@@ -12,7 +12,7 @@ mod recent;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Format, Fragment, Moment, SiteId, Tick};
+use tidemark_base::{Format, Moment, SiteId, Tick};
 use tidemark_wire::message::{Body, Keepsake, Progress};
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
@@ -245,24 +245,7 @@ impl Sender {
             if cursor.route.allow_relays(now, self.context.notary.is_none() || can_tag()) && cursor.reseed.is_none() {
                 cursor.rewind(now, &state.outbox);
             }
-            if is_beat {
-                if let Some(round_trip) = contacts.round_trip(holder) {
-                    cursor.pace.note_round_trip(now, round_trip + cursor.route.excess());
-                }
-                let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
-                cursor.holds_late = own.late.keys().any(is_held);
-                cursor.is_paced = self.context.has_many_sites() && !own.late.is_empty();
-                if cursor.suit_route(now, state.frontier.has_late_lane()) && cursor.reseed.is_none() {
-                    cursor.rewind(now, &state.outbox);
-                    self.due.insert(holder);
-                    continue;
-                }
-            }
-            if is_beat && cursor.route.review(now) && cursor.reseed.is_none() {
-                tracing::info!(holder = self.context.name(holder), "the relays are late; sending direct");
-                if cursor.presumes_loss(now) {
-                    cursor.rewind(now, &state.outbox);
-                }
+            if is_beat && cursor.review(&self.context, now, (holder, contacts.round_trip(holder)), state) {
                 self.due.insert(holder);
                 continue;
             }

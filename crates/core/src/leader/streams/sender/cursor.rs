@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_base::repair::Budget;
-use tidemark_base::{Moment, Position, SiteId, Tick};
+use tidemark_base::{Fragment, Moment, Position, SiteId, Tick};
 use tidemark_wire::message::Progress;
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Packet, StreamNumber};
@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::leader::streams::pace::Pace;
 use crate::leader::streams::reseed::Reseed;
 use crate::leader::streams::route::{Haste, Route};
-use crate::site::Outbox;
+use crate::site::{Outbox, SiteState};
 
 /// For going back before the holder has reported a gap, which saves a round trip if what was under way is really lost.
 const GUESSES: Budget = Budget::new(3, Duration::from_secs(3));
@@ -95,8 +95,36 @@ impl Cursor {
         }
     }
 
+    /// At each beat, with the holder's measured round trip. Returns whether the stream has taken another way.
+    pub fn review(
+        &mut self,
+        context: &Context,
+        now: Moment,
+        (holder, round_trip): (SiteId, Option<Duration>),
+        state: &SiteState,
+    ) -> bool {
+        if let Some(round_trip) = round_trip {
+            self.pace.note_round_trip(now, round_trip + self.route.excess());
+        }
+        let (late, is_held) = (&state.frontier.own.late, |it: &Fragment| context.placement().receives(holder, *it));
+        self.holds_late = late.keys().any(is_held);
+        self.is_paced = context.has_many_sites() && !late.is_empty();
+        if self.suit_route(now, state.frontier.has_late_lane()) && self.reseed.is_none() {
+            self.rewind(now, &state.outbox);
+            return true;
+        }
+        let has_left_relays = self.route.review(now) && self.reseed.is_none();
+        if has_left_relays {
+            tracing::info!(holder = context.name(holder), "the relays are late; sending direct");
+            if self.presumes_loss(now) {
+                self.rewind(now, &state.outbox);
+            }
+        }
+        has_left_relays
+    }
+
     /// Returns whether the stream's way has changed, so that what is under way must go again.
-    pub fn suit_route(&mut self, now: Moment, has_late_lane: bool) -> bool {
+    fn suit_route(&mut self, now: Moment, has_late_lane: bool) -> bool {
         let haste = match () {
             () if self.holds_late || self.is_paced => Haste::LateMarks,
             () if has_late_lane && self.needs_marks => Haste::Turns,
