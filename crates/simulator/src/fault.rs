@@ -101,12 +101,7 @@ impl Simulation {
         match fault {
             Fault::Crash(node) => self.crash(node),
             Fault::ChangeRow(node, fragment, change) => self.change_row(node, fragment, change),
-            Fault::Kill(node) => {
-                self.crash(node);
-                for other in self.placement().nodes(node.site).filter(|&other| other != node) {
-                    self.assign(other, Duration::from_millis(1), Task::Input(Input::Disconnected(node)));
-                }
-            }
+            Fault::Kill(node) => self.kill(node),
             Fault::Start(node, disk) => self.start(node, disk)?,
             Fault::Pause(node) => {
                 if let Some(process) = &mut self.machine_mut(node).process {
@@ -180,6 +175,13 @@ impl Simulation {
                 .back_up(&mut self.dice),
         }
         Ok(())
+    }
+
+    fn kill(&mut self, node: NodeId) {
+        self.crash(node);
+        for other in self.placement().nodes(node.site).filter(|&other| other != node) {
+            self.assign(other, Duration::from_millis(1), Task::Input(Input::Disconnected(node)));
+        }
     }
 
     pub(crate) fn crash(&mut self, node: NodeId) {

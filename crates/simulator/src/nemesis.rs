@@ -171,18 +171,8 @@ impl Simulation {
                 let far = self.nodes().into_iter().filter(|other| other.site != node.site).collect();
                 self.directions(vec![node], far).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length));
             }
-            Kind::ThinLine => {
-                if self.dice.chance(0.5) {
-                    self.cut_site(node.site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length / 2));
-                }
-                // Pings and marks alone take about 100 kbit/s for each other site.
-                let rate = self.dice.pick(&[60, 150, 400, 2000]) * self.placement().site_count() as u64;
-                self.during(2 * length, Fault::ThinLine(node.site, rate), Fault::ThinLine(node.site, 0));
-            }
-            Kind::SlowHandshakes => self.inject(Fault::SlowHandshakes(node.site, length))?,
-            Kind::Jitter => {
-                let jitter = self.dice.millis(50..=500);
-                self.during(2 * length, Fault::Jitter(jitter), Fault::Jitter(Duration::ZERO));
+            kind @ (Kind::ThinLine | Kind::SlowHandshakes | Kind::Jitter) => {
+                self.trouble_line(kind, node.site, length)?
             }
             Kind::SlowSite => {
                 let delay = Duration::from_millis(self.dice.pick(&[30, 100, 300, 1000, 2500]));
@@ -244,6 +234,26 @@ impl Simulation {
             let length = self.dice.millis(500..=3000);
             self.cut_site(site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length));
         }
+    }
+
+    fn trouble_line(&mut self, kind: Kind, site: SiteId, length: Duration) -> Result<(), Violation> {
+        match kind {
+            Kind::ThinLine => {
+                if self.dice.chance(0.5) {
+                    self.cut_site(site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length / 2));
+                }
+                // Pings and marks alone take about 100 kbit/s for each other site.
+                let rate = self.dice.pick(&[60, 150, 400, 2000]) * self.placement().site_count() as u64;
+                self.during(2 * length, Fault::ThinLine(site, rate), Fault::ThinLine(site, 0));
+            }
+            Kind::SlowHandshakes => self.inject(Fault::SlowHandshakes(site, length))?,
+            Kind::Jitter => {
+                let jitter = self.dice.millis(50..=500);
+                self.during(2 * length, Fault::Jitter(jitter), Fault::Jitter(Duration::ZERO));
+            }
+            _ => unreachable!("{kind:?} is not a fault of a line"),
+        }
+        Ok(())
     }
 
     fn trouble_disk(&mut self, kind: Kind, node: NodeId, length: Duration) -> Result<(), Violation> {
