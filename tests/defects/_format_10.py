@@ -1,4 +1,4 @@
-"""A cluster that has yet to be upgraded. A, B and C are left of those in tests/stored/cluster.toml."""
+"""A cluster that has come from format 10, and has had no `upgrade`. A, B and C are left of those in tests/stored/cluster.toml."""
 
 import contextlib
 import os
@@ -14,7 +14,7 @@ STORED = pathlib.Path(__file__).resolve().parents[1] / "stored"
 
 
 @contextlib.contextmanager
-def cluster_in_format_10():
+def cluster_from_format_10():
     with tempfile.TemporaryDirectory() as tmp, tarfile.open(STORED / "d253b174.tar.xz") as archive:
         archive.extractall(tmp, [it for it in archive if it.name.startswith("continuous")])
         folder, saved = f"{tmp}/old", f"{tmp}/continuous"

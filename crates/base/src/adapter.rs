@@ -130,3 +130,23 @@ impl<C, A: Adapted<C>, B: Adapted<C>> Adapted<C> for (A, B) {
         }
     }
 }
+
+/// Keeps the place of a field that the last release must be sent. Nothing reads it, so the next release may leave it out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Unused<T>(std::marker::PhantomData<T>);
+
+impl<C, T: Default + Encode<C>> Encode<C> for Unused<T> {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>> {
+        T::default().encode(encoder, context)
+    }
+}
+
+impl<C, T> Decode<'_, C> for Unused<T> {
+    fn decode(decoder: &mut Decoder, _: &mut C) -> Result<Self, DecodeError> {
+        decoder.skip().map(|()| Self(std::marker::PhantomData))
+    }
+
+    fn nil() -> Option<Self> {
+        Some(Self(std::marker::PhantomData))
+    }
+}

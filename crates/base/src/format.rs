@@ -15,7 +15,7 @@ pub struct Format(pub u16);
 /// Those in which one program can work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
-    /// It is in force until the control log names a later one.
+    /// It is in force until the control log names a later one. A site whose log is in an earlier one moves on to it with its next leader.
     pub oldest: Format,
     pub newest: Format,
 }
@@ -34,7 +34,7 @@ impl Format {
 impl Formats {
     /// This program's.
     pub const KNOWN: Self = Self {
-        oldest: Format(10),
+        oldest: Format::ELEVEN,
         newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format::TWELVE },
     };
 }

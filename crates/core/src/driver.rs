@@ -92,7 +92,7 @@ pub enum Input {
     ChangePlan(Arc<Plan>),
     /// The same for the next change of a retirement, which the leader works out.
     Retire(Arc<tidemark_base::RetirementRequest>),
-    /// The driver has checked that it is the operator's. Only a leader acts on it, and only from format 11 on.
+    /// The driver has checked that it is the operator's. Only a leader acts on it.
     Appoint(tidemark_base::Appointment),
     /// An operator wants writes to go on without this eager peer. Only a leader acts on it, and only while the peer is silent.
     Suspend(tidemark_base::SiteId),

@@ -110,7 +110,7 @@ impl Replica {
     fn adopt(&mut self, id: EntryId, adoption: &Adoption, batch: &mut Batch) -> Option<Record> {
         let next = self.context.at_step(adoption.step, adoption.change.clone());
         self.state.frontier.keeping.adopt(&next);
-        let keeps_conduct = self.state.frontier.changes.course.format >= tidemark_base::Format::ELEVEN;
+        let keeps_conduct = self.state.frontier.changes.course.is_past_format_10();
         self.state.placing.conduct = keeps_conduct.then(|| Box::new(Conduct::of(&next.plan)));
         let next = self.state.placing.with_logged_settings(next);
         let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
@@ -325,7 +325,7 @@ mod tests {
         assert!(matches!(view.refusal_if_lost(berths), Some(Stop::NotHeld(_))));
     }
 
-    /// An older member would drop it, and the two would then go by different settings.
+    /// A member that applied the step under an earlier release has dropped it, and the two would then go by different settings.
     #[test]
     fn a_step_stores_no_conduct_before_format_11() {
         for format in [None, Some(tidemark_base::Format::ELEVEN)] {

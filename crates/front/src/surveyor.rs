@@ -1,12 +1,11 @@
 //! Makes this site's [surveys](Survey) of older foreign keys, in the background.
 //!
-//! A finding can be told only in format 11, and from then on other sites' deletes need it. So it is made beforehand, and kept.
+//! Other sites' deletes need a finding, so it is kept until it has been told.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::Format;
 use tidemark_executor::{Call, Input, Program, Statement};
 use tidemark_sql::{Survey, SurveyFinding};
 use tokio::sync::oneshot;
@@ -27,8 +26,7 @@ pub async fn survey_foreign_keys(backend: Arc<dyn Backend>) {
         for survey in new {
             findings.extend(make(backend.clone(), survey.clone()).await.map(|found| (survey, found)));
         }
-        let format = || backend.read_newest(|access| Ok(access.format()));
-        if !findings.is_empty() && format().is_some_and(|(format, _)| format >= Format::ELEVEN) {
+        if !findings.is_empty() {
             let input = Input::Findings(findings.clone().into_iter().collect());
             backend.run(&Program::of(Call::new(Statement::plain(""), input))).await;
         }

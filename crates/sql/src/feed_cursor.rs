@@ -3,7 +3,7 @@
 use std::fmt;
 
 use ring::digest;
-use tidemark_base::{Format, Fragment, Placement, Position, encoding};
+use tidemark_base::{Fragment, Placement, Position, encoding};
 use tidemark_value::{Modifier, Type};
 
 use crate::catalog::{HistoryStart, Table};
@@ -36,7 +36,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn of(table: &Table, fragment: Fragment, placement: &Placement, format: Format) -> Self {
+    pub fn of(table: &Table, fragment: Fragment, placement: &Placement) -> Self {
         let floor = table.floor(fragment, placement);
         let plain = Self::digest((table.made_by, table.rows_since, table.oid_serial(), fragment.owner.0, floor));
         // One that began in format 11 has always spelt its keys as their rows.
@@ -45,8 +45,9 @@ impl History {
             let serial = start.serial.max(table.took_place_at.unwrap_or(0));
             return Self { start: Some(HistoryStart { serial, ..start }), digest };
         }
-        let spelt = spelling::is_kept_in(table, || format).then_some((0, 0));
-        let digest = padded_keys(table, format)
+        // Cursors from before that format have the plain digest, and so end if their keys were spelt otherwise.
+        let spelt = spelling::is_kept(table).then_some((0, 0));
+        let digest = padded_keys(table)
             .chain(spelt)
             .fold(plain, |digest, (at, width)| digest_of(&encoding::encode(&(digest, at as u64, width))));
         Self { start: None, digest }
@@ -90,10 +91,9 @@ fn digest_of(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
 }
 
-/// The key's columns that a feed pads with spaces or zeros, which a stored key lacks, each with its length or scale. All nodes
-/// spell a key alike, so there are none before format 11.
-pub fn padded_keys(table: &Table, format: Format) -> impl Iterator<Item = (usize, u32)> {
-    table.key.iter().filter(move |_| format >= Format::ELEVEN).filter_map(|&at| {
+/// The key's columns that a feed pads with spaces or zeros, which a stored key lacks, each with its length or scale.
+pub fn padded_keys(table: &Table) -> impl Iterator<Item = (usize, u32)> {
+    table.key.iter().filter_map(|&at| {
         let column = &table.columns[at];
         match (column.of.element().unwrap_or(column.of), column.modifier) {
             (Type::Bpchar, Modifier::Length(length)) => Some((at, length)),
@@ -139,5 +139,38 @@ mod tests {
             (history.to_string().as_str(), History::parse("svvvvvv11000000a")),
             ("svvvvvv11000000a", Some(history))
         );
+    }
+
+    #[test]
+    fn a_cursor_from_format_10_ends_exactly_if_its_keys_are_now_spelt_otherwise() {
+        use tidemark_base::{LayoutId, OwnerId, PlacementSpec, TableId};
+
+        use crate::catalog::TableColumn;
+
+        let placement = Placement::new(PlacementSpec { sites: [("A".into(), 1)].into(), ..PlacementSpec::default() });
+        let numeric = |scale| Modifier::Numeric { precision: 6, scale };
+        for (of, modifier, is_respelt) in [
+            (Type::Bpchar, Modifier::Length(4), true),
+            (Type::Bpchar.array().unwrap(), Modifier::Length(4), true),
+            (Type::Numeric, numeric(2), true),
+            (Type::Numeric, Modifier::None, true),
+            (Type::Interval, Modifier::None, true),
+            (Type::Numeric, numeric(0), false),
+            (Type::Varchar, Modifier::Length(4), false),
+        ] {
+            let mut table = Table::new("t".into(), TableId { layout: LayoutId::HOME, serial: 1 }, None);
+            table.columns = vec![
+                TableColumn::new("port".into(), Type::Text, Modifier::None),
+                TableColumn::new("k".into(), of, modifier),
+            ];
+            table.key = vec![0, 1];
+            let fragment = Fragment { table: table.id, owner: OwnerId(0) };
+            let in_format_10 = History::digest((table.made_by, table.rows_since, table.oid_serial(), 0, 0));
+            assert_eq!(
+                History::of(&table, fragment, &placement).digest != in_format_10,
+                is_respelt,
+                "{of:?} {modifier:?}"
+            );
+        }
     }
 }

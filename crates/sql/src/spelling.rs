@@ -2,7 +2,7 @@
 //! A [later key](Table::later_key) is not in the stored key at all, so its spelling is the whole of it, after the serial of its index.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Format};
+use tidemark_base::Access;
 use tidemark_value::{Modifier, Type, Value, key, row};
 
 use crate::catalog::Table;
@@ -10,12 +10,7 @@ use crate::error::{Checked, Result};
 
 /// Whether the feed needs spellings, because the key is a later one, or a column of it has no length or scale that settles them.
 #[inline]
-pub fn is_kept(table: &Table, access: &dyn Access) -> bool {
-    is_kept_in(table, || access.format())
-}
-
-#[inline]
-pub fn is_kept_in(table: &Table, format: impl Fn() -> Format) -> bool {
+pub fn is_kept(table: &Table) -> bool {
     let is_settled = |at: usize| {
         let column = &table.columns[at];
         matches!(
@@ -23,7 +18,7 @@ pub fn is_kept_in(table: &Table, format: impl Fn() -> Format) -> bool {
             (Type::Bpchar, Modifier::Length(_)) | (_, Modifier::Numeric { .. })
         )
     };
-    table.later_key(&format).is_some() || !columns(table).all(is_settled) && format() >= Format::ELEVEN
+    table.later_key().is_some() || !columns(table).all(is_settled)
 }
 
 /// Puts or deletes a row of `table`. It returns what [`Access::put`] does, or zero.
@@ -36,13 +31,13 @@ pub fn write_row(
     access: &mut dyn Access,
 ) -> Result<u64> {
     let mut spellings = None;
-    if is_kept(table, access) {
+    if is_kept(table) {
         let old = access.get(&key)?.map(|row| row.value);
         spellings = Some((key.clone(), of(table, old.as_ref())?, of(table, value.as_ref())?));
     }
     let version = match value {
         Some(value) if let Some(version) = brought => access.put_moved(key, value, version)?,
-        Some(value) if table.takes_given_ids() && access.format() >= Format::ELEVEN => access.put_given(key, value)?,
+        Some(value) if table.takes_given_ids() => access.put_given(key, value)?,
         Some(value) => access.put(key, value)?,
         None => access.delete(key).map(|()| 0)?,
     };
@@ -70,9 +65,8 @@ pub fn of(table: &Table, value: Option<&Bytes>) -> Checked<Option<Bytes>> {
     Ok(Some(spelling.into()))
 }
 
-/// Spellings are kept only from format 11 on.
 fn heading(table: &Table) -> Vec<u8> {
-    table.later_key(|| Format::ELEVEN).map_or(vec![], |index| index.id.serial.to_be_bytes().into())
+    table.later_key().map_or(vec![], |index| index.id.serial.to_be_bytes().into())
 }
 
 fn columns(table: &Table) -> impl Iterator<Item = usize> {

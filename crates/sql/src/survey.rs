@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Direction, Format, Fragment, OwnerId, Placement, SiteId, TableId, encoding};
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Placement, SiteId, TableId, encoding};
 use tidemark_value::{Context, Timestamp, Value};
 
 use self::ids::Ids;
@@ -213,9 +213,6 @@ impl Survey {
 /// The keys of whose children every site has told, each with the crossings that were found.
 pub fn completed_keys(access: &mut dyn Access) -> Result<Vec<Reference>> {
     let mut completed = Vec::new();
-    if access.format() < Format::ELEVEN {
-        return Ok(completed);
-    }
     'keys: for mut reference in unsure_keys(access)? {
         let mut crossings = Vec::new();
         for survey in Survey::all_of(&reference, access.placement()) {
@@ -224,7 +221,7 @@ pub fn completed_keys(access: &mut dyn Access) -> Result<Vec<Reference>> {
                 crossings.extend(refers.then_some((owner, survey.children.owner)));
             }
         }
-        reference.key.complete_crossings(crossings, access.format());
+        reference.key.complete_crossings(crossings);
         completed.push(reference);
     }
     Ok(completed)

@@ -45,9 +45,9 @@ pub struct Request {
     /// If it is long and meets conflicts, it would rather be refused than hold up many other writes.
     #[cbor(n(9), default)]
     pub yields: bool,
-    /// Always false. It keeps its place for a leader of d253b174, which would send commits that it has only proposed.
-    #[cbor(n(10), default)]
-    pub takes_proposed: bool,
+    /// A leader of 9dc97aed cannot decode a request with a gap here.
+    #[n(10)]
+    pub unused: tidemark_base::adapter::Unused<bool>,
     /// Whose share of the leader's threads a long run counts against. None is the founder, or the node itself.
     #[n(20)]
     pub sender: Option<Sender>,

@@ -161,9 +161,9 @@ pub struct TimetableNews {
     /// By epoch: the longest round that any site expects.
     #[n(0)]
     pub rounds: BTreeMap<u64, Duration>,
-    /// Always empty. A node of d723344f cannot decode a ping without it.
+    /// A node of 9dc97aed cannot decode a ping without it.
     #[n(1)]
-    pub leads: BTreeMap<u64, Duration>,
+    pub unused: tidemark_base::adapter::Unused<BTreeMap<u64, Duration>>,
     /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
     #[n(3)]
     pub fine_steps_until: Tick,

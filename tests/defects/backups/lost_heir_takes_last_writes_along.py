@@ -2,7 +2,7 @@
 again, but sends nothing. The sale is gone although the backup has it, and the new heir confirms its request.
 
 Class: loss
-Promise: docs/lost-port.md, "a further port is lost": "Give the same --backup: in format 11 it loads what is left of both."
+Promise: docs/lost-port.md, "a further port is lost": "Give the same --backup: it loads what is left of both."
 docs/request-ids.md: a repeat gets the first answer only if all its writes were kept.
 Cause: `Sender::send` (crates/tidemark/src/commands/backup/last_writes.rs:198) skips a batch that retire-B.progress calls done, whichever
 site it went to, and counts it as loaded. `settle_request_ids` then clears the id's provenance. Rows without a copy are noted by site.

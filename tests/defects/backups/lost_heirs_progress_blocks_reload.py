@@ -3,7 +3,7 @@ for C from line 1 have been loaded, and have changed or moved since ... Put the 
 The only way on in the manual is to leave out --backup, which loses rows that the backup has.
 
 Class: hang
-Promise: docs/lost-port.md, "a further port is lost": "Give the same --backup: in format 11 it loads what is left of both."
+Promise: docs/lost-port.md, "a further port is lost": "Give the same --backup: it loads what is left of both."
 Cause: `load_all` (crates/tidemark/src/commands/retire/from_backup.rs:110-117) finds no rows of B in C's backup, and so loads B's own under
 retire-B.progress. That has parts that were sent to C, and `send_file` refuses a job whose loaded parts now go to no site.
 C is killed before it has saved that commit. With `deleted`, it has saved all, but an administrator had deleted both rows, which fails

@@ -8,7 +8,7 @@ Right outcome: 55T02 while the rows may yet come. Then 55T07, or the first answe
 
 import tempfile
 
-from _format_10 import cluster_in_format_10
+from _format_10 import cluster_from_format_10
 from _limits import must, patiently, said
 from _lost import RETIRE, UNACCEPTED
 from defaults import attempt, cluster, connect, not_staged, tidemark, verdict
@@ -41,8 +41,8 @@ with tempfile.TemporaryDirectory() as tmp:
         with cluster(CLUSTER) as (folder, sites):
             must(folder, "restore", f"{tmp}/first"), must(folder, "backup", saved := f"{folder}/../saved")
             seen.append(repeats(folder, sites, saved, is_loaded))
-        with cluster_in_format_10() as (folder, sites):
+        with cluster_from_format_10() as (folder, sites):
             pay_and_save(folder, sites, saved := f"{folder}/../saved")
             seen.append(repeats(folder, sites, saved, is_loaded))
 right = [("55T02", "55T07")] * 2 + [("55T02", [(5,)])] * 2
-verdict(seen != right, f"after a restore and in format 10, without the rows and then with them: {seen}")
+verdict(seen != right, f"after a restore and after format 10, without the rows and then with them: {seen}")

@@ -1,4 +1,4 @@
-"""Before `upgrade`, a second port is lost while the first one's rows wait for their backup. `retire --backup` opens them empty.
+"""In a cluster from format 10, a second port is lost while the first one's rows wait for their backup. `retire --backup` opens them empty.
 
 Class: loss
 Promise: docs/lost-port.md: "From the backup come ... the rows that nobody had a copy of".
@@ -6,14 +6,14 @@ Cause: only the lineage of format 11 remembered which rows of the first loss had
 Right outcome: the heir has both ports' rows, and confirms the first one's request.
 """
 
-from _format_10 import cluster_in_format_10
+from _format_10 import cluster_from_format_10
 from _limits import must, patiently
 from _lost import RETIRE
 from defaults import not_staged, verdict
 
 PAY = "SET tidemark.request_id = '{0}'; INSERT INTO dues VALUES ('{0}') RETURNING port"
 
-with cluster_in_format_10() as (folder, sites):
+with cluster_from_format_10() as (folder, sites):
     patiently(sites["A"], "CREATE TABLE dues (port text PRIMARY KEY) WITH (tidemark.owner_column = port)", 60)
     for site in "BC":
         patiently(sites[site], f"SET tidemark.max_lag = 0; SELECT FROM dues WHERE port = '{site}'", 60)

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::{Loss, PlacementSpec};
-use crate::Format;
+use super::PlacementSpec;
 
 /// A copy that `site` held.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -35,15 +34,6 @@ impl PlacementSpec {
     pub fn with_loss_accepted(&self) -> Self {
         let wards = self.losses().flat_map(|loss| loss.wards.iter().flatten());
         self.with_losses([]).with_bequests(self.losses().flat_map(|loss| &loss.bequests)).with_wards(wards)
-    }
-
-    /// Every node works an acceptance out again to check it, and one that knows no later format than 10 passes no wards on.
-    pub fn in_format(&self, format: Format) -> Self {
-        let known = |loss: &Loss| match format >= Format::ELEVEN {
-            true => loss.clone(),
-            false => Loss { wards: None, spread_through: None, ..loss.clone() },
-        };
-        self.with_losses(self.losses().map(known))
     }
 
     pub(super) fn bequests_of(&self, site: &str) -> Vec<Bequest> {

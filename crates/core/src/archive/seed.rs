@@ -46,7 +46,7 @@ impl Seed {
             rows: None,
             decree: None,
         };
-        let raising = (format > Formats::KNOWN.oldest).then(|| SchemaChange {
+        let raising = (format >= Formats::KNOWN.oldest).then(|| SchemaChange {
             number: ChangeNumber(2),
             catalog: Update::whole(catalog_position(), Vec::new()),
             decree: Some(Decree::Format(format)),

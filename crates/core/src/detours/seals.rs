@@ -17,7 +17,7 @@ use crate::context::Context;
 pub(super) struct Seals(BTreeMap<NodeId, (Bytes, Box<dyn Seal>)>);
 
 /// Both directions have one seal. So the sender's id goes inside, or a relay could pass its message back to it as the other's.
-/// From format 11 so does the format in force, or a relay could have a program that is too old take the message in.
+/// So does the format in force, or a relay could have a program that is too old take the message in.
 #[derive(Encode, Decode)]
 struct Contents<B>(#[n(0)] NodeId, #[n(1)] B, #[n(2)] Option<Format>);
 
@@ -37,7 +37,7 @@ impl Seals {
     }
 
     pub fn close(&self, context: &Context, from: NodeId, to: NodeId, body: &Body, format: Format) -> Option<Bytes> {
-        let contents = encoding::encode(&Contents(from, body, Some(format).filter(|&it| it >= Format::ELEVEN)));
+        let contents = encoding::encode(&Contents(from, body, Some(format)));
         Some(if context.notary.is_some() { self.0.get(&to)?.1.close(&contents) } else { contents.into() })
     }
 
@@ -65,7 +65,5 @@ mod tests {
         let sealed = |format| seals.close(&context, node, node, &Body::Choice(None), Format(format)).unwrap();
         let opens = |format| seals.open(&context, node, sealed(format), Format::ELEVEN).is_some();
         assert_eq!([10, 11, 12].map(opens), [true, true, false]);
-        let opens_in_d253b174 = |format| encoding::decode::<(NodeId, Body)>(&sealed(format)).is_ok();
-        assert_eq!([10, 11].map(opens_in_d253b174), [true, false]);
     }
 }

@@ -37,7 +37,7 @@ impl Leader {
     }
 
     pub fn appoint(&mut self, appointment: &Appointment) {
-        if self.format() >= Format::ELEVEN && appointment.applies_to(&self.context.base_plan.settings.admin_sites) {
+        if appointment.applies_to(&self.context.base_plan.settings.admin_sites) {
             self.pending.record(Event::Appoint(Box::new(appointment.clone())));
         }
     }
@@ -148,9 +148,8 @@ impl Leader {
             self.pending.record(Event::Schema(SchemaEvent::Demote(site)));
         }
         self.scheduler.replan(next.clone(), self.term, host.now, &mut self.pending);
-        let unfilled = (skips_a_switch && self.format() >= Format::ELEVEN).then(|| self.copies_added_by(&next));
-        let lost_writers =
-            (has_gone_back && self.format() >= Format::ELEVEN).then(|| gone_back::lost_writers(&self.context, &next));
+        let unfilled = skips_a_switch.then(|| self.copies_added_by(&next));
+        let lost_writers = has_gone_back.then(|| gone_back::lost_writers(&self.context, &next));
         let adoption = Adoption {
             step,
             change,
@@ -164,7 +163,7 @@ impl Leader {
             Adoption { keeps_old_copies: !crate::Mistake::EmptyCopyBeforeGathering.is_planted(), ..adoption };
         self.pending.adopt(next.clone(), adoption);
         self.scheduler.restate_fences(&mut self.pending);
-        if step.stage == Stage::Settled && self.format() >= Format::ELEVEN {
+        if step.stage == Stage::Settled {
             self.mark_inheritance(&next);
         }
         self.clocks.replan(next.clone(), host.now, &self.pending.frontier);

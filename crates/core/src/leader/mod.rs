@@ -113,6 +113,7 @@ impl Leader {
             pending.record(Event::NameKeeper(keeper));
         }
         outages::lift_earlier_fences(&context, state, &mut pending);
+        leave_earlier_format(&context, &mut pending);
         pending.discard_abandoned_pieces();
         pending.close_all_intents();
         let clocks = Clocks::new(context.clone(), now, time, &pending.frontier);
@@ -579,16 +580,13 @@ impl Leader {
         let frontier = &self.pending.frontier;
         if let Some((format, stream_id)) = self.recognition.take_first_format(frontier).zip(frontier.stream_id) {
             self.pending.record(Event::Found(stream_id, Some(format)));
-            if format >= tidemark_base::Format::ELEVEN {
-                key_stream(&self.context, &mut self.pending, true);
-            }
-            self.log_conduct();
+            key_stream(&self.context, &mut self.pending, true);
         }
     }
 
-    /// Once in its tenure, as soon as the format allows.
+    /// Once in its tenure.
     pub fn log_conduct(&mut self) {
-        if self.format() >= tidemark_base::Format::ELEVEN && !std::mem::replace(&mut self.has_logged_conduct, true) {
+        if !std::mem::replace(&mut self.has_logged_conduct, true) {
             self.pending.record(Event::Conduct(Box::new(tidemark_wire::conduct::Conduct::of(&self.context.plan))));
         }
     }
@@ -667,7 +665,8 @@ impl Leader {
         let (tuning, elapsed) = (&self.context.tuning, now.since(self.collected_at));
         if elapsed >= tuning.upkeep.window / 5 {
             self.collected_at = now;
-            if !state.outbox.has_key() && self.format() >= tidemark_base::Format::ELEVEN {
+            // A new site draws its key as it begins.
+            if !state.outbox.has_key() && !state.frontier.is_new() {
                 key_stream(&self.context, &mut self.pending, false);
             }
             #[cfg(feature = "next-format")]
@@ -713,6 +712,19 @@ fn may_forget_us(context: &Context, ping: &Ping) -> bool {
 }
 
 /// Without certificates a key would keep nobody out, since anyone can pass for a member.
+/// The migration of a site that an earlier release has left in a format that this program does not work in. It is one entry of the log,
+/// so all members replay what comes before it in the old format, and a kill leaves it done or undone.
+///
+/// It also says that the site has no fence anywhere. That is so: a site in such a format has just lifted them all.
+fn leave_earlier_format(context: &Context, pending: &mut Pending) {
+    let (frontier, oldest) = (&pending.frontier, tidemark_base::Formats::KNOWN.oldest);
+    let has_yet_to_choose = frontier.is_blank() && context.placement().spec().number == 0;
+    let is_due = frontier.changes.course.format < oldest && !has_yet_to_choose;
+    if let Some(stream_id) = frontier.stream_id.filter(|_| is_due) {
+        pending.record(Event::Found(stream_id, Some(oldest)));
+    }
+}
+
 fn key_stream(context: &Context, pending: &mut Pending, is_from_start: bool) {
     if let Some((_, notary)) = &context.notary {
         pending.record(Event::KeyStream { key: tidemark_wire::stream::StreamKey(notary.draw_key()), is_from_start });

@@ -1,7 +1,7 @@
 //! How edits of the members' cluster files change the site's [`Conduct`].
 //!
 //! Each leader logs the conduct of its tenure. That is the one that the log already has, unless most of the members' files agree on
-//! another. So neither a failover nor one node's file changes what the site does. Before format 11, each node goes by its own file.
+//! another. So neither a failover nor one node's file changes what the site does.
 
 use tidemark_base::{Moment, Stage};
 use tidemark_wire::conduct::Conduct;

@@ -147,7 +147,7 @@ impl Node {
         }
         let Some(mut events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
         self.check_format()?;
-        if self.context.plan.settings.backup.is_some() && self.format() >= Format::ELEVEN {
+        if self.context.plan.settings.backup.is_some() {
             crate::archive::date(&mut events, self.time.at(now));
         }
         let leader = self.leader.as_mut().expect("it has just been polled");

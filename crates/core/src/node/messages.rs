@@ -168,14 +168,12 @@ impl Node {
     pub(super) fn drain_consensus(&mut self, now: Moment, outputs: &mut Vec<Output>) {
         self.consensus.drain(&mut self.consensus_outputs);
         let time = self.time.shared(now);
-        let tells_file = self.format() >= tidemark_base::Format::ELEVEN;
         outputs.extend(self.consensus_outputs.drain(..).map(|output| match output {
             ConsensusOutput::Send { to, envelope } => {
                 let time = time.filter(|_| envelope.is_hello());
                 let sight = envelope.is_hello().then(|| self.replica.view.sight(now));
                 let (readable_through, straggler) = (sight.map(|it| it.through), sight.and_then(|it| it.straggler));
-                let file =
-                    (tells_file && envelope.is_hello()).then(|| Box::new(self.context.conduct_in_file().clone()));
+                let file = envelope.is_hello().then(|| Box::new(self.context.conduct_in_file().clone()));
                 let own_rows_through = file.is_some().then_some(self.replica.view.frontier.own.marks.late);
                 let awaited = self.awaited.clone();
                 Output::send(

@@ -274,7 +274,7 @@ impl Node {
     /// What to show in a call to `site`, for [`Input::StrangerCalled`].
     pub fn keepsake_of(&self, site: SiteId) -> Option<crate::Keepsake> {
         let inbox = self.replica.state.frontier.inbox(site);
-        let stream_id = inbox.stream_id.filter(|_| self.format() >= tidemark_base::Format::ELEVEN)?;
+        let stream_id = inbox.stream_id?;
         Some(crate::Keepsake { stream_id, received: inbox.received, tenure: inbox.tenure, stamp: inbox.stamp })
     }
 

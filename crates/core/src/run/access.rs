@@ -27,7 +27,7 @@ impl ClusterView for Run<'_> {
     }
 
     fn format(&self) -> tidemark_base::Format {
-        self.frontier.changes.course.format
+        self.frontier.changes.course.format.max(tidemark_base::Formats::KNOWN.oldest)
     }
 
     fn holds(&self, fragment: Fragment) -> bool {
@@ -196,7 +196,7 @@ impl Access for Run<'_> {
     }
 
     fn provenance(&self) -> Option<Provenance> {
-        self.own_provenance()
+        Some(self.own_provenance())
     }
 
     fn fate_of_restored(&mut self, key: &[u8], provenance: &Provenance) -> Result<Fate, Stop> {

@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, ClusterView, Cut, Direction, Doubt, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position,
-    Provenance, RequestRecord, SiteId, Span, Stop, Trace, adapter,
+    Access, ClusterView, Cut, Direction, Doubt, Fate, Fragment, LayoutId, Operation, OwnerId, Position, Provenance,
+    RequestRecord, SiteId, Span, Stop, Trace, adapter,
 };
 use tidemark_wire::stream::Write;
 
@@ -57,15 +57,9 @@ pub(crate) fn receipt_for_restored(id_key: &[u8]) -> (Bytes, Bytes) {
 }
 
 impl Run<'_> {
-    pub(super) fn own_provenance(&self) -> Option<Provenance> {
+    pub(super) fn own_provenance(&self) -> Provenance {
         let written = self.writes.fragments().filter(|it| it.table.layout != LayoutId::REQUESTS);
-        let provenance = || Provenance {
-            site: self.site(),
-            parts: written.map(Fragment::placed_as).collect(),
-            position: None,
-            doubt: None,
-        };
-        (self.frontier.changes.course.format >= Format::ELEVEN).then(provenance)
+        Provenance { site: self.site(), parts: written.map(Fragment::placed_as).collect(), position: None, doubt: None }
     }
 
     /// See [`Access::fate_of_restored`]. An id loses its provenance once a backup has brought back all that the copies lacked.
@@ -105,7 +99,7 @@ impl Run<'_> {
         &self,
         RequestRecord { key, value, header_bytes, outline }: &RequestRecord,
     ) -> Vec<Write> {
-        let Some(Provenance { parts, .. }) = self.own_provenance() else { return Vec::new() };
+        let Provenance { parts, .. } = self.own_provenance();
         // Answers may show any of the site's rows, so they go only to a standby, which holds all of those.
         let private = Fragment::private(Fragment::of(key).owner);
         let at_standby = (!self.view.context.holders_of_rows(private).is_empty()).then(|| private.placed_as());

@@ -16,7 +16,7 @@ pub(crate) struct Course {
     pub driver: Option<SiteId>,
     /// Whether every site is known to have taken the last step of the last change.
     pub has_ended: bool,
-    /// The one in force, or zero for the program's oldest.
+    /// The one in force, or zero if the log has named none.
     pub format: Format,
     /// The last that a decree of its own has named.
     decreed: Format,
@@ -27,6 +27,12 @@ pub(crate) struct Course {
 impl Course {
     pub fn last(&self) -> Option<&(Step, Arc<Change>)> {
         self.steps.last()
+    }
+
+    /// Only for applying the log. Members may replay different lengths of one from before the site left that format, and must all come to
+    /// the state that the earlier release did.
+    pub fn is_past_format_10(&self) -> bool {
+        self.format >= Format::ELEVEN
     }
 
     pub fn last_step(&self) -> Option<Step> {
@@ -82,9 +88,7 @@ impl Course {
         };
         // Only a site that has gone back to old disks can have no part in a change that others have settled.
         let is_missed = |step: &Step, change: &Change| {
-            self.format >= Format::ELEVEN
-                && step.stage == Stage::Settled
-                && placement.spec().number < change.new.placement.number
+            step.stage == Stage::Settled && placement.spec().number < change.new.placement.number
         };
         let mut due = self.steps.iter().filter(|(step, change)| {
             own < Some(*step)

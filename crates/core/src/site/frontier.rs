@@ -136,11 +136,19 @@ impl Frontier {
         self.clock(Lane::Early) == Tick(0) && self.inboxes.iter().all(|inbox| inbox.stream_id.is_none())
     }
 
+    /// Whether it has no backup beneath it either.
+    pub fn is_blank(&self) -> bool {
+        self.is_new() && !self.changes.is_restored()
+    }
+
     /// The format in which a new site of this cluster may begin, for all that this one knows. A restored cluster has its backup's.
-    pub fn format_on_offer(&self) -> Option<tidemark_base::Format> {
-        let (is_blank, last) = (self.is_new() && !self.changes.is_restored(), tidemark_base::Format::TWELVE);
-        let format = if is_blank { last } else { self.changes.course.format.min(last) };
-        Some(format).filter(|&it| it >= tidemark_base::Format::ELEVEN)
+    pub fn format_on_offer(&self) -> tidemark_base::Format {
+        let last = tidemark_base::Format::TWELVE;
+        if self.is_blank() {
+            last
+        } else {
+            self.changes.course.format.clamp(tidemark_base::Formats::KNOWN.oldest, last)
+        }
     }
 
     pub fn has_late_lane(&self) -> bool {
@@ -408,7 +416,7 @@ impl Frontier {
     fn note_end_of_dropped(&mut self, placement: &Placement, writer: SiteId) {
         let inbox = self.inboxes.get_mut(writer);
         if inbox.received_of_dropped == inbox.received
-            && self.changes.course.format >= tidemark_base::Format::ELEVEN
+            && self.changes.course.is_past_format_10()
             && placement.dropped_copies(self.site).next().is_some()
         {
             inbox.last_update_of_dropped = Some(inbox.last_update);
@@ -469,7 +477,7 @@ impl Frontier {
     pub fn stream_end(&self, writer: SiteId) -> tidemark_base::StreamEnd {
         let inbox = self.inbox(writer);
         let inheritance = inbox.inheritance.or_else(|| self.new_copies.inheritance(writer, inbox));
-        inbox.stream_end(inheritance, self.changes.course.format)
+        inbox.stream_end(inheritance, self.changes.course.is_past_format_10())
     }
 
     /// The fragments that may have receipts of `issuer`.
@@ -520,7 +528,7 @@ impl Frontier {
     fn found(&mut self, stream_id: StreamId, format: Option<tidemark_base::Format>) {
         self.stream_id = self.stream_id.or(Some(stream_id));
         Arc::make_mut(&mut self.changes).begin_in(format);
-        // No node has served yet.
+        // No node has served yet, or the leader has just lifted them.
         if format.is_some() {
             self.note_no_fences();
         }
@@ -537,7 +545,7 @@ impl Frontier {
     }
 
     fn note_no_fences(&mut self) {
-        self.asked = (self.changes.course.format >= tidemark_base::Format::ELEVEN).then(AskedFences::default);
+        self.asked = self.changes.course.is_past_format_10().then(AskedFences::default);
     }
 
     fn note_own_notice(&mut self, placement: &Placement, to: &Sites, rank: Rank, notice: &Notice) {

@@ -124,7 +124,7 @@ struct Greeting {
     /// Drawn at each start.
     #[n(9)]
     process: Option<u64>,
-    /// From a dialer, since format 11, if the greeting has room for that.
+    /// From a dialer, if the greeting has room for that.
     #[n(10)]
     keepsake: Option<Keepsake>,
 }
@@ -283,7 +283,7 @@ impl Handshake {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let (Formats { oldest, newest }, in_force) = (self.formats, self.directory.format());
+        let (newest, in_force) = (self.formats.newest, self.directory.format());
         let mut greeting = Greeting {
             in_force,
             node: self.node,
@@ -326,12 +326,7 @@ impl Handshake {
             "{} is in force there, and this program knows none after {newest}; upgrade this node",
             greeting.in_force
         );
-        ensure!(
-            greeting.in_force >= oldest,
-            "{} is still in force there, and this program works in none before {oldest}. Finish the last upgrade first, \
-             with `tidemark upgrade`, or else give every node this program",
-            greeting.in_force
-        );
+        // It may have less in force than this program works in: a node of the last release says so while its disk is empty.
         let theirs = [&opening[..], &[length], &body].concat();
         Ok(Exchange { ours, theirs, greeting, their_newest })
     }

@@ -1,7 +1,7 @@
 //! A foreign key's definition. It is stored as it is, so its fields are a disk format.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Format, OwnerId};
+use tidemark_base::OwnerId;
 
 use super::{Table, quoted, shown_name};
 
@@ -90,11 +90,11 @@ impl ForeignKey {
     }
 
     /// `found` has every pair of owners between whose rows there is a reference.
-    pub fn complete_crossings(&mut self, found: Vec<(OwnerId, OwnerId)>, format: Format) {
+    pub fn complete_crossings(&mut self, found: Vec<(OwnerId, OwnerId)>) {
         self.crossings.extend(found.into_iter().filter(|(parent, child)| parent != child));
         self.crossings.sort_unstable();
         self.crossings.dedup();
-        self.has_all_crossings = (format >= Format::ELEVEN).then_some(true);
+        self.has_all_crossings = Some(true);
     }
 
     /// None if it has no such list.

@@ -2,7 +2,6 @@
 //! history, which it must refuse, from one of a history that it has yet to hear of.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::Format;
 
 use super::{Catalog, Table};
 use crate::error::Result;
@@ -23,18 +22,16 @@ pub struct HistoryStart {
 
 impl Catalog<'_> {
     /// For a table whose history begins with the change that has taken `serial`.
-    pub fn history_start(&mut self, serial: u32) -> Result<Option<HistoryStart>> {
-        Ok((self.access.format() >= Format::ELEVEN).then_some(HistoryStart { serial, cluster: self.cluster()? }))
+    pub fn history_start(&mut self, serial: u32) -> Result<HistoryStart> {
+        Ok(HistoryStart { serial, cluster: self.cluster()? })
     }
 
     /// For a change of columns after which the rows read otherwise, although their feeds have no change for that.
     pub fn end_feed_cursors(&mut self, table: &mut Table) -> Result {
-        if self.access.format() >= Format::ELEVEN {
-            table.follows_other_feed = !table.takes_bare_seq();
-            table.made_by = Some(table.made_by.unwrap_or(0).wrapping_add(1));
-            let serial = self.new_table_id(&table.name)?.serial;
-            table.history_start = self.history_start(serial)?;
-        }
+        table.follows_other_feed = !table.takes_bare_seq();
+        table.made_by = Some(table.made_by.unwrap_or(0).wrapping_add(1));
+        let serial = self.new_table_id(&table.name)?.serial;
+        table.history_start = Some(self.history_start(serial)?);
         Ok(())
     }
 

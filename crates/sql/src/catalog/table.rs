@@ -1,7 +1,7 @@
 //! A table's definition. It is stored as it is, so its fields are a disk format.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Format, Fragment, OwnerId, Placement, TableId};
+use tidemark_base::{Fragment, OwnerId, Placement, TableId};
 use tidemark_value::{Modifier, Type, Value};
 
 use super::{ForeignKey, Grants, Index, own_name};
@@ -280,10 +280,6 @@ impl Table {
         self.feed_bases.iter().find(|(other, _)| *other == owner).map_or(0, |&(_, base)| base)
     }
 
-    pub fn await_restore(&mut self, wanted: Option<bool>, format: Format) {
-        self.awaits_restore = wanted.unwrap_or(self.awaits_restore) && format >= Format::ELEVEN;
-    }
-
     #[inline(never)]
     pub fn require_restored(&self) -> Checked<()> {
         if !self.awaits_restore {
@@ -327,10 +323,10 @@ impl Table {
         self.indexes.iter().find(|index| index.is_constraint() && own_name(&index.name) == self.key_name)
     }
 
-    /// The index of a primary key that came by `ALTER TABLE`, from format 11 on. Row ids and the feed then follow it.
+    /// The index of a primary key that came by `ALTER TABLE`. Row ids and the feed follow it.
     #[inline]
-    pub fn later_key(&self, format: impl FnOnce() -> Format) -> Option<&Index> {
-        self.has_row_ids().then(|| self.key_index())?.filter(|_| format() >= Format::ELEVEN)
+    pub fn later_key(&self) -> Option<&Index> {
+        self.has_row_ids().then(|| self.key_index())?
     }
 
     /// The catalog's name for the primary key, if the rows are stored by it.

@@ -285,9 +285,7 @@ fn add_primary_key(
     let first_new = table.columns.len();
     unique::add(&mut table, &index, first_new, statement, catalog)?;
     catalog.end_feed_cursors(&mut table)?;
-    let key_added_at =
-        (catalog.access.format() >= tidemark_base::Format::ELEVEN).then_some(tidemark_base::Position::MAX);
-    Ok(catalog.put_table(Table { key_name, key_added_at, ..table })?)
+    Ok(catalog.put_table(Table { key_name, key_added_at: Some(tidemark_base::Position::MAX), ..table })?)
 }
 
 fn drop_constraint(mut table: Table, name: &str, statement: &mut Statement, catalog: &mut Catalog) -> Result {
@@ -359,7 +357,7 @@ fn set_options(mut table: Table, options: &TableOptions, statement: &mut Stateme
     let old = table.clone();
     table.accepts_ids = options.accepts_ids.unwrap_or(table.accepts_ids);
     table.has_wide_rows = options.has_wide_rows.unwrap_or(table.has_wide_rows);
-    table.await_restore(options.awaits_restore, catalog.access.format());
+    table.awaits_restore = options.awaits_restore.unwrap_or(table.awaits_restore);
     let ownership = match Ownership::declared(&table, options, catalog)? {
         Some(Ownership::Home(site)) if table.home.as_ref() != Some(&site) => Ownership::Home(site),
         Some(Ownership::Column(owner)) if owner != table.key[0] => {

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Format, Fragment, Mode, OwnerId, Placement};
+use tidemark_base::{Fragment, Mode, OwnerId, Placement};
 
 use super::proof::{self, Rule};
 use super::{Statement, made_up_name};
 use crate::catalog::{Catalog, ForeignKey, Table, own_name, quoted, written_name};
-use crate::error::{Checked, Result, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::Reference;
 use crate::setting::{TRUST_EXISTING_ROWS, changed};
 use crate::syntax::schema_tree::ForeignKeyDefinition;
@@ -41,7 +41,7 @@ pub fn add(
         rules,
         is_valid,
         crossings: vec![],
-        set_on_delete: set_on_delete(written, catalog)?,
+        set_on_delete: set_on_delete(written)?,
         has_all_crossings: None,
     };
     admit_copies(&mut key, &child, &parent, catalog.access.placement());
@@ -54,7 +54,7 @@ pub fn add(
     };
     admit(&mut key, &child, &parent, catalog.access.placement(), |child_owner, _| unchecked.contains(&child_owner));
     if have_homes || !catalog.is_restoring {
-        key.complete_crossings(vec![], catalog.access.format());
+        key.complete_crossings(vec![]);
     }
     if let (Some(home), Some(other)) = (&child.home, &parent.home)
         && home != other
@@ -204,7 +204,7 @@ fn admit(
     key.crossings.dedup();
 }
 
-fn set_on_delete(written: &ForeignKeyDefinition, catalog: &Catalog) -> Checked<Option<Vec<usize>>> {
+fn set_on_delete(written: &ForeignKeyDefinition) -> Checked<Option<Vec<usize>>> {
     let mut places = Vec::new();
     for name in &written.set_on_delete {
         let message = || format!("column \"{name}\" referenced in ON DELETE SET action must be part of foreign key");
@@ -213,13 +213,6 @@ fn set_on_delete(written: &ForeignKeyDefinition, catalog: &Catalog) -> Checked<O
         if !places.contains(&place) {
             places.push(place);
         }
-    }
-    // An older node would set all the columns.
-    if !places.is_empty() && catalog.access.format() < Format::ELEVEN {
-        return Err(unsupported(
-            "a list of columns after ON DELETE SET before format 11",
-            "Run `tidemark upgrade` first.",
-        ));
     }
     Ok((!places.is_empty()).then_some(places))
 }

@@ -117,7 +117,7 @@ fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) 
     catalog.drop_table(old)?;
     new.first_serial = Some(old.oid_serial());
     new.id = TableId { layout, ..catalog.new_table_id(&new.name)? };
-    new.history_start = catalog.history_start(new.id.serial)?;
+    new.history_start = Some(catalog.history_start(new.id.serial)?);
     (new.older_columns, new.absent, new.retired_indexes, new.has_wide_rows) = (0, vec![], vec![], false);
     for kept in std::mem::take(&mut new.indexes).into_iter().filter(|index| index.is_in_force()) {
         index::add(new, kept.name, (kept.columns, kept.form), kept.kind, catalog)?;

@@ -38,11 +38,11 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     table.accepts_ids = written.options.accepts_ids.unwrap_or_default();
     table.given_ids = table.accepts_ids.then_some(crate::catalog::GivenIds::FromTheStart);
     table.has_wide_rows = written.options.has_wide_rows.unwrap_or_default();
-    table.await_restore(written.options.awaits_restore, catalog.access.format());
+    table.awaits_restore = written.options.awaits_restore.unwrap_or(table.awaits_restore);
     (table.version_base, table.rows_since) = (written.options.version_base, Some(statement.context.now.0));
     table.earlier_floors = catalog.access.placement().settled_version_floors();
     table.made_by = Some(catalog.statement_seed);
-    table.history_start = catalog.history_start(table.id.serial)?;
+    table.history_start = Some(catalog.history_start(table.id.serial)?);
     catalog.note_name_taken(&mut table)?;
     arrange_key(&mut table, primary_key, ownership, catalog)?;
     let row = Setting::Row(Arc::new(table.clone()));

@@ -4,7 +4,7 @@
 //! note until the counter has passed that. A counter that has got there by other means is told of in the background.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Format, Fragment, SiteId, encoding};
+use tidemark_base::{Access, Fragment, SiteId, encoding};
 
 use super::aside::{called, furthest_counter};
 use crate::catalog::{self, Catalog, Counter, Sequence, Series};
@@ -52,7 +52,7 @@ pub fn tell_counters(access: &mut dyn Access) -> Result {
 
 /// This site's counter, if it has passed its note, or has been set far behind that.
 fn untold(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-    if access.format() < Format::ELEVEN || access.placement().site_count() == 1 {
+    if access.placement().site_count() == 1 {
         return Ok(None);
     }
     let (site, counter) = (access.site(), furthest_counter(sequence, access)?);

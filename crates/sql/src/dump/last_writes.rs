@@ -4,7 +4,7 @@
 //! [mended](crate::mending) afterwards, and their constraints tried against what an administrator has written meanwhile.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Format, Fragment, Placement, Position, SiteId, Span, encoding};
+use tidemark_base::{Access, Direction, Fragment, Placement, Position, SiteId, Span, encoding};
 use tidemark_value::{SqlError, Value};
 
 use super::require_administrator;
@@ -37,7 +37,7 @@ pub fn restore(
             key.len() >= Fragment::BYTES && access.placement().can_be_continued(Fragment::of(key).placed_as())
         };
         let key = match key {
-            Value::Bytea(key) if access.format() >= Format::ELEVEN && is_closed(key) => Bytes::copy_from_slice(key),
+            Value::Bytea(key) if is_closed(key) => Bytes::copy_from_slice(key),
             _ => return Err(SqlError::invalid_parameter("that is no key of a lost site's unaccepted rows").into()),
         };
         let Some(table) = tables.iter().find(|it| it.id == Fragment::of(&key).table) else {

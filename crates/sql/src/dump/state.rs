@@ -3,7 +3,7 @@
 //! Unlike the dump, it differs between two clusters that have the same schema. Each record is a kind, a name and a text:
 //!
 //! - `catalog`: a digest of the whole catalog. Sites that have the same one keep their rows in the same tables.
-//! - `newest format`: the one that this node's program knows. Releases before format 11 do not say.
+//! - `newest format`: the one that this node's program knows.
 //! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.

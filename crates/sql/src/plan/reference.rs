@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use tidemark_base::{Access, Format, Fragment, Mode, OwnerId};
+use tidemark_base::{Access, Fragment, Mode, OwnerId};
 use tidemark_value::{Cast, CastContext, SqlError, Type, Value};
 
 use crate::catalog::{ForeignKey, ReferentialAction, Table, quoted, written_name};
@@ -153,8 +153,6 @@ impl Reference {
                 Some(false) => {}
                 _ if is_usable(&self.child, owner, access) => owners.push(owner),
                 Some(true) => return Err(self.not_held(&self.child, owner, access).into()),
-                // No site can tell yet.
-                None if access.format() < Format::ELEVEN => {}
                 None => return Err(self.unsurveyed(owner, access).into()),
             }
         }

@@ -143,7 +143,7 @@ impl<'run> Machine<'run> {
         self.require_restored(&table)?;
         Ok(self.owner_named(owner).map(|owner| {
             let (fragment, placement) = (Fragment { table: table.id, owner }, self.access.placement());
-            let history = History::of(&table, fragment, placement, self.access.format());
+            let history = History::of(&table, fragment, placement);
             let floor = table.floor(fragment, placement);
             Feed { fragment, history, floor, base: table.feed_base(owner) + floor, table }
         }))
@@ -186,7 +186,7 @@ impl<'run> Machine<'run> {
 
     /// Until then an update could change what is now the key, and keep its row id.
     fn precedes_later_key(&mut self, table: &Table, change: &Change) -> Result<bool> {
-        let Some(index) = table.later_key(|| self.access.format()) else { return Ok(false) };
+        let Some(index) = table.later_key() else { return Ok(false) };
         if table.key_added_at.is_some_and(|it| change.position <= it) {
             return Ok(true);
         }
@@ -209,10 +209,10 @@ impl<'run> Machine<'run> {
             Operation::Delete => ("delete", true),
         };
         table.decode_key(&change.key, self.access.placement(), &mut row)?;
-        for (at, _) in padded_keys(table, self.access.format()) {
+        for (at, _) in padded_keys(table) {
             row[at] = table.columns[at].modifier.apply(row[at].clone(), CastContext::Assignment)?;
         }
-        if spelling::is_kept(table, self.access) {
+        if spelling::is_kept(table) {
             let spelt = if deleted { Some(change.value.clone()) } else { spelling::of(table, Some(&change.value))? };
             if change.operation == Operation::Respell
                 || !spelling::decode(table, &spelt.unwrap_or_default(), &mut row)?
@@ -229,7 +229,7 @@ impl<'run> Machine<'run> {
             let field = |index: usize| (table.columns[index].name.as_str(), &row[index]);
             json::object(columns.map(field))
         };
-        let key = table.later_key(|| self.access.format()).map_or(&table.key, |index| &index.columns);
+        let key = table.later_key().map_or(&table.key, |index| &index.columns);
         let key = object(&row, &mut key.iter().copied().filter(|&column| !table.is_home_column(column)));
         let mut new_row = Value::Null;
         if !deleted && with_rows {

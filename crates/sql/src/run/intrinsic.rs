@@ -29,10 +29,6 @@ impl<'run> Machine<'run> {
         let sequence = match intrinsic.operation {
             Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
-            // The release before must be able to restore a backup for as long as a node can go back to it.
-            Operation::ExactText if self.access.format() < tidemark_base::Format::ELEVEN => {
-                return self.made(values[0].to_string().into());
-            }
             Operation::ExactText => return self.made(tidemark_value::wire::exact_text(&values[0]).into()),
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
             Operation::Lock(call) => {
@@ -249,7 +245,7 @@ impl<'run> Machine<'run> {
         let mut table = Arc::unwrap_or_clone(catalog.existing_table(&parse_name(table)?)?);
         let missing = || fail(sqlstate::UNDEFINED_OBJECT, format!("foreign key \"{key:.63}\" does not exist"));
         let key = table.foreign_keys.iter_mut().find(|it| it.name == key).ok_or_else(missing)?;
-        key.complete_crossings(pairs, catalog.access.format());
+        key.complete_crossings(pairs);
         catalog.put_table(table)?;
         Ok(Value::VOID)
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Format, Fragment, OwnerId, TableId, encoding};
+use tidemark_base::{Access, Fragment, OwnerId, TableId, encoding};
 use tidemark_value::Value;
 
 use super::{Held, Machine};
@@ -346,8 +346,7 @@ impl<'run> Machine<'run> {
     fn is_left_to_acceptance(&self, KeyChange { reference, owner, .. }: &KeyChange) -> bool {
         let is_elsewhere = |it: &(OwnerId, OwnerId)| it.1 == *owner && !reference.holds_parents(it.0, self.access);
         let (placement, children) = (self.access.placement(), Fragment { table: reference.child.id, owner: *owner });
-        self.access.format() >= Format::ELEVEN
-            && placement.withheld(children).is_some()
+        placement.withheld(children).is_some()
             && !placement.is_withheld_by_restore(children)
             && reference.key.crossings.iter().any(is_elsewhere)
     }

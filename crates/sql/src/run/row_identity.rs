@@ -5,7 +5,7 @@
 //! changes its id, and one that takes over a key within a transaction takes over its id. With the owner outside the primary key, a
 //! row that changes its owner takes its version along.
 
-use tidemark_base::{Format, Fragment, Lineage, Position, Span};
+use tidemark_base::{Fragment, Lineage, Position, Span};
 use tidemark_value::Value;
 
 use super::Machine;
@@ -19,7 +19,7 @@ impl Machine<'_> {
     /// The entry of the row in the slots in the index of its later key.
     #[inline]
     pub fn later_key_entry(&self, write: &Write, key: &[u8]) -> Option<IndexEntry> {
-        let index = write.table.later_key(|| self.access.format())?;
+        let index = write.table.later_key()?;
         Some(index.entry(Fragment::of(key).owner, self.row(write), &[]))
     }
 
@@ -27,7 +27,7 @@ impl Machine<'_> {
     #[inline(never)]
     pub fn follow_later_key(&mut self, write: &Write, key: &[u8], old: Option<&IndexEntry>) -> Result<bool> {
         let table = &write.table;
-        let Some(index) = table.later_key(|| self.access.format()) else { return Ok(false) };
+        let Some(index) = table.later_key() else { return Ok(false) };
         let entry = index.entry(Fragment::of(key).owner, self.row(write), &[]);
         let Some(length) = entry.unique_bytes.filter(|_| entry.fits() && Some(&entry) != old) else {
             return Ok(false);
@@ -58,10 +58,7 @@ impl Machine<'_> {
     /// If the new owner's floor is higher, the version jumps. A later loss may undo the move, and raise the old row by whole steps.
     /// So it jumps to halfway between two versions that this could give.
     pub fn version_after_move(&mut self, write: &Write, old_key: &[u8], key: &[u8]) -> Result<Option<u64>> {
-        if !write.table.has_owner_outside_key()
-            || old_key[Fragment::BYTES..] != key[Fragment::BYTES..]
-            || self.access.format() < Format::ELEVEN
-        {
+        if !write.table.has_owner_outside_key() || old_key[Fragment::BYTES..] != key[Fragment::BYTES..] {
             return Ok(None);
         }
         let Some(old) = self.access.get(old_key)? else { return Ok(None) };

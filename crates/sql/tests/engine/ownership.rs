@@ -151,13 +151,10 @@ fn nothing_makes_a_sequence_repeat_an_id_that_rests_on_it() {
 }
 
 #[test]
-fn a_key_sets_only_the_columns_that_it_lists_once_every_node_knows_how() {
+fn a_key_sets_only_the_columns_that_it_lists() {
     let mut database = Database::new("CREATE TABLE p (port text, id int, PRIMARY KEY (port, id))");
     let key = "FOREIGN KEY (port, p) REFERENCES p(port, id) ON UPDATE CASCADE ON DELETE SET NULL (p) DEFERRABLE";
     let create = format!("CREATE TABLE c (port text PRIMARY KEY, p int, {key}) WITH (tidemark.owner_column = port)");
-    database.memory.format = tidemark_base::Format(10);
-    assert_eq!(database.answer(&create), "0A000");
-    database.memory.format = tidemark_base::Format::ELEVEN;
     assert_eq!(database.answer(&create.replace("p int", "p int, q int").replace("NULL (p)", "NULL (q)")), "42P10");
     database.run(&format!("{create}; INSERT INTO p VALUES ('SGSIN', 1); INSERT INTO c VALUES ('SGSIN', 1)")).unwrap();
     assert_eq!(

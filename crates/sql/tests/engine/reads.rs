@@ -187,60 +187,47 @@ fn seeks_give_the_answers_of_full_scans() {
 }
 
 #[test]
-fn a_change_of_columns_ends_cursors_from_format_11_on() {
-    for format in [10, 11] {
-        let mut database =
-            Database::new("CREATE TABLE t (port text PRIMARY KEY, a int, b int) WITH (tidemark.owner_column = port)");
-        database.memory.format = tidemark_base::Format(format);
-        for change in ["ADD c int DEFAULT 1", "DROP a", "RENAME b TO d"] {
-            let cursor = "SELECT tidemark.feed_cursor('t', 'SGSIN')";
-            let before = database.answer(cursor);
-            database.run(&format!("ALTER TABLE t {change}")).unwrap();
-            assert_eq!(database.answer(cursor) != before, format == 11, "{change}");
-        }
+fn a_change_of_columns_ends_cursors() {
+    let mut database =
+        Database::new("CREATE TABLE t (port text PRIMARY KEY, a int, b int) WITH (tidemark.owner_column = port)");
+    for change in ["ADD c int DEFAULT 1", "DROP a", "RENAME b TO d"] {
+        let cursor = "SELECT tidemark.feed_cursor('t', 'SGSIN')";
+        let before = database.answer(cursor);
+        database.run(&format!("ALTER TABLE t {change}")).unwrap();
+        assert_ne!(database.answer(cursor), before, "{change}");
     }
 }
 
 #[test]
-fn a_cursor_ends_exactly_when_its_keys_are_spelt_otherwise() {
-    // With no wider type, the step is the upgrade.
-    for (of, value, wider, is_respelt) in [
-        ("char(4)", "DRY", None, true),
-        ("char(4)[]", "{DRY}", None, true),
-        ("numeric(6,2)", "1.5", None, true),
-        ("numeric", "1.50", None, true),
-        ("interval", "48 hours", None, true),
-        ("numeric(6,2)", "1.5", Some("numeric"), false),
-        ("numeric(6,2)", "1.5", Some("numeric(9,2)"), false),
-        ("numeric(6)", "100", None, false),
-        ("numeric(6,-2)", "100", Some("numeric"), false),
-        ("varchar(4)", "DRY", None, false),
-        ("varchar(4)", "DRY", Some("text"), false),
-        ("int", "1", Some("bigint"), false),
+fn a_feed_spells_a_key_as_its_row_does_and_a_wider_type_keeps_its_cursors() {
+    for (of, value, wider) in [
+        ("char(4)", "DRY", None),
+        ("char(4)[]", "{DRY}", None),
+        ("numeric(6,2)", "1.5", None),
+        ("numeric", "1.50", None),
+        ("interval", "48 hours", None),
+        ("numeric(6,2)", "1.5", Some("numeric")),
+        ("numeric(6,2)", "1.5", Some("numeric(9,2)")),
+        ("numeric(6)", "100", None),
+        ("numeric(6,-2)", "100", Some("numeric")),
+        ("varchar(4)", "DRY", None),
+        ("varchar(4)", "DRY", Some("text")),
+        ("int", "1", Some("bigint")),
     ] {
-        let mut database =
-            Database::new("CREATE TABLE other (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
-        database.memory.format = tidemark_base::Format(if wider.is_some() { 11 } else { 10 });
-        database.run(&format!("CREATE TABLE t (port text, k {of}, PRIMARY KEY (port, k))")).unwrap();
+        let mut database = Database::new(&format!("CREATE TABLE t (port text, k {of}, PRIMARY KEY (port, k))"));
         database.run(&format!("INSERT INTO t VALUES ('SGSIN', '{value}')")).unwrap();
         let queries = ["key", "cursor"].map(|it| format!("SELECT {it} FROM tidemark.changes('t', 'SGSIN', 0, 1)"));
         let before = queries.each_ref().map(|query| database.answer(query));
-        database.memory.format = tidemark_base::Format::ELEVEN;
         if let Some(wider) = wider {
             database.run(&format!("ALTER TABLE t ALTER k TYPE {wider}")).unwrap();
         }
         assert_eq!(database.answer(&queries[0]), database.answer("SELECT row_to_json(t) FROM t"), "{of}");
-        for (query, before) in queries.iter().zip(before) {
-            assert_eq!(database.answer(query) != before, is_respelt, "{of} to {wider:?}: {query}");
-        }
+        assert_eq!(queries.map(|query| database.answer(&query)), before, "{of} to {wider:?}");
     }
 }
 
 #[test]
-fn a_backup_spells_out_a_nan_only_once_no_node_can_go_back() {
+fn a_backup_spells_out_a_nan() {
     let mut database = Database::new("CREATE TABLE other (port text PRIMARY KEY) WITH (tidemark.owner_column = port)");
-    for (format, text) in [(10, "NaN"), (11, "NaN(0x7a2)")] {
-        database.memory.format = tidemark_base::Format(format);
-        assert_eq!(database.answer("SELECT tidemark.exact_text('NaN(0x7a2)'::float8)"), text);
-    }
+    assert_eq!(database.answer("SELECT tidemark.exact_text('NaN(0x7a2)'::float8)"), "NaN(0x7a2)");
 }

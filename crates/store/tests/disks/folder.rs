@@ -172,15 +172,15 @@ fn a_folder_in_format_6_is_refused_and_left_as_it_is() {
 }
 
 #[test]
-fn a_folder_in_format_7_becomes_one_in_format_10_wherever_the_first_try_was_killed() {
+fn a_folder_in_format_7_becomes_one_in_format_11_wherever_the_first_try_was_killed() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("tidemark-identity");
     open(folder.path());
     let raised = std::fs::read_to_string(&file).unwrap();
-    assert!(raised.contains(r#""format": 10"#));
+    assert!(raised.contains(r#""format": 11"#));
     let in_format = |format: u32| {
         let json =
-            raised.rsplit_once("\ncrc32").unwrap().0.replace(r#""format": 10"#, &format!(r#""format": {format}"#));
+            raised.rsplit_once("\ncrc32").unwrap().0.replace(r#""format": 11"#, &format!(r#""format": {format}"#));
         format!("{json}\ncrc32 {:08x}\n", crc32fast::hash(json.as_bytes()))
     };
     for draft in [None, Some(""), Some(&raised[..20]), Some(&raised[..])] {

@@ -11,7 +11,6 @@ use tidemark_sql::setting::{SCOPE, WRITE_OWNERS, WRITE_TIME};
 use tidemark_sql::{Command, Statement, literal};
 use tokio::task::JoinSet;
 
-use super::NEWEST_FORMAT_QUERY;
 use crate::local::FolderArgument;
 use crate::output::say;
 
@@ -21,6 +20,7 @@ const ALREADY_COMMITTED: &str = "55T05";
 /// A site keeps a request id for a day. This leaves time for the retries of a run.
 const RESUMABLE_SECONDS: i64 = 24 * 3600 - 300;
 const TIME_TIMEOUT: Duration = Duration::from_secs(30);
+const NEWEST_FORMAT_QUERY: &str = "SELECT text FROM tidemark.schema_state WHERE kind = 'newest format'";
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]

@@ -21,6 +21,3 @@ pub mod suspend;
 pub mod top;
 pub mod up;
 pub mod upgrade;
-
-/// It gives no row at a node of a release before format 11.
-const NEWEST_FORMAT_QUERY: &str = "SELECT text FROM tidemark.schema_state WHERE kind = 'newest format'";

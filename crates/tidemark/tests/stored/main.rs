@@ -25,8 +25,8 @@ const BOOKINGS: [(&str, &str, &str); 7] = [
     ("LANE", "B", "C"),
 ];
 
-/// In formats 7, 9 and 10.
-const RELEASES: [&str; 3] = ["d723344f", "7c3033ae", "d253b174"];
+/// In formats 7, 9, 10 and 11.
+const RELEASES: [&str; 4] = ["d723344f", "7c3033ae", "d253b174", "9dc97aed"];
 
 #[test]
 fn a_stopped_cluster_opens_whole() {
@@ -105,7 +105,11 @@ fn restore(release: &str) {
 
 #[test]
 fn an_encrypted_continuous_backup_restores_whole() {
-    let stored = Stored::unpack("d253b174/continuous", MINUTE);
+    ["d253b174", "9dc97aed"].into_iter().for_each(restore_continuous);
+}
+
+fn restore_continuous(release: &str) {
+    let stored = Stored::unpack(&format!("{release}/continuous"), MINUTE);
     stored.run(&format!("restore file://{} --key-file backup.key --no-start", stored.cluster.path("saved").display()));
     stored.up("--new-ports");
     stored.check_answers(&[Request, Row, Index, Schema, Role]);
@@ -115,7 +119,7 @@ fn an_encrypted_continuous_backup_restores_whole() {
 #[test]
 fn a_deployed_cluster_that_was_changed_starts_on_its_first_files() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/stored");
-    for release in ["d723344f", "d253b174"] {
+    for release in ["d723344f", "d253b174", "9dc97aed"] {
         let words = ["open", env!("CARGO_BIN_EXE_tidemark"), &format!("{folder}/{release}-deployed.tar.xz")];
         archive::succeed(Command::new(format!("{folder}/deployed.py")).args(words));
     }
@@ -182,6 +186,8 @@ fn go_on_writing(stored: &Stored) {
         })
     };
     let before = look();
+    // Every site has left its format for this program's oldest by itself, and goes on to the newest when it is told.
+    stored.run("upgrade");
     for site in ["A", "B", "C"] {
         stored.run(&format!("fault kill {site}"));
     }

@@ -13,7 +13,7 @@ use crate::run::{HEADROOM, is_deletions_key};
 
 pub(super) fn allow_for_lost_deletions(env: &mut Environment) {
     let frontier = &env.pending.frontier;
-    if frontier.changes.course.format < tidemark_base::Format::ELEVEN || env.is_disk_full {
+    if env.is_disk_full {
         return;
     }
     let lost = frontier.inboxes.fencing().filter(|&writer| env.contacts.is_silent(env.now, writer));

@@ -86,13 +86,11 @@ impl Commit {
     }
 
     /// A node that is behind does not put a write at risk, so it is no reason to fail one that has asked for the standby.
-    fn last_word(&self, own: SiteId, format: Format) -> Event {
+    fn last_word(&self, own: SiteId) -> Event {
         let is_safe = self.awaits_standby && self.holders.is_empty() && !self.lacks_standby;
         match self.absent(own) {
             absent if !is_safe || absent.is_empty() => Event::Spread(self.position, Some(absent)),
-            absent if format >= Format::ELEVEN => Event::SpreadButForNodes(self.position, absent),
-            // An older node could only make an error of the warning.
-            _ => Event::Spread(self.position, Some(Vec::new())),
+            absent => Event::SpreadButForNodes(self.position, absent),
         }
     }
 }
@@ -261,10 +259,8 @@ impl Spreading {
             let sight = if has_group { *own_sight } else { *followers_sight };
             sight.through >= tick && sight.straggler.is_none_or(|it| it >= tick)
         };
-        if pending.frontier.changes.course.format >= Format::ELEVEN {
-            unshown.extract_if(.., is_shown).for_each(|site| pending.record(Event::ShownThrough(tick, site)));
-            self.unshown = (tick, unshown);
-        }
+        unshown.extract_if(.., is_shown).for_each(|site| pending.record(Event::ShownThrough(tick, site)));
+        self.unshown = (tick, unshown);
         self.commits.retain_mut(|commit| {
             let Commit { tick, users, users_until, holders, of_rows, survivors, straggling, change, began, .. } =
                 commit;
@@ -298,7 +294,7 @@ impl Spreading {
             };
             let is_over = users.is_empty() && holders.iter().all(is_given_up) || now >= *began + timeouts.wait_max;
             if is_over {
-                pending.record(commit.last_word(self.context.site, pending.frontier.changes.course.format));
+                pending.record(commit.last_word(self.context.site));
             }
             !is_over
         });

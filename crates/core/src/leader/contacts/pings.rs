@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Format, Moment, NodeId, SiteId, Tick};
+use tidemark_base::{Moment, NodeId, SiteId, Tick};
 use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
 use tidemark_wire::stream::{Item, StreamKey};
@@ -181,7 +181,7 @@ impl Contacts {
             let acquaintance = Acquaintance {
                 stream_id: state.frontier.inbox(site).stream_id,
                 has_confirmed: state.outbox.holders.get(&site).is_some_and(|holder| holder.confirmed.0 > 0),
-                first_format: state.frontier.format_on_offer(),
+                first_format: Some(state.frontier.format_on_offer()),
             };
             let ping = Ping {
                 term: self.term,
@@ -284,7 +284,7 @@ impl Contact {
             tenure: pending.inbox(site).tenure,
             stamp: pending.inbox(site).stamp,
             straggler: sight.straggler,
-            stored_through: (stored.changes.course.format >= Format::ELEVEN).then_some(inbox.promises.marks.late),
+            stored_through: Some(inbox.promises.marks.late),
         };
         let doubt = heard.at.since(host.majority_at);
         Some(Reply { term: heard.term, echo: (heard.sent, host.now.since(heard.at)), doubt, progress })

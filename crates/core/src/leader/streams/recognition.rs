@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Format, Moment, SiteId};
+use tidemark_base::{Format, Formats, Moment, SiteId};
 use tidemark_wire::message::Ping;
 
 use crate::DiskError;
@@ -36,7 +36,7 @@ impl Recognition {
     pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
         let is_new = frontier.is_new();
         // A site that joins learns the format from the control log.
-        let first_format = frontier.format_on_offer().filter(|_| is_new && context.placement().spec().number == 0);
+        let first_format = (is_new && context.placement().spec().number == 0).then(|| frontier.format_on_offer());
         #[cfg(debug_assertions)]
         let is_new = is_new && !crate::Mistake::StartAfreshUnasked.is_planted();
         let awaited = context.placement().sites().filter(|&site| is_new && site != context.site).collect();
@@ -93,7 +93,7 @@ impl Recognition {
                 };
                 if has_no_more && (is_founded_alike || self.context.step().is_some()) {
                     self.awaited.remove(&site);
-                    self.first_format = self.first_format.min(known.first_format);
+                    self.first_format = self.first_format.min(known.first_format.max(Some(Formats::KNOWN.oldest)));
                 }
             } else if self.objector.replace(site).is_none() {
                 tracing::error!("{}", self.objection(site));

@@ -203,7 +203,7 @@ impl Sender {
             if let Some((first, last)) = cursor.gone_back {
                 // A leader that has been replaced says the same, but not for long.
                 let is_sure = last.since(first) >= self.context.tuning.timeouts.wait_max;
-                if is_sure && host.replica.state.frontier.changes.course.format >= Format::ELEVEN {
+                if is_sure {
                     tracing::warn!(
                         holder = self.context.name(holder),
                         "a holder has lost updates that it had; reseeding it"

@@ -9,7 +9,6 @@ use tidemark_sql::literal;
 
 use super::manifest::Table;
 use super::reader::Reader;
-use crate::commands::NEWEST_FORMAT_QUERY;
 
 const FIRST_PAGE_ROWS: usize = 16;
 const PAGE_BYTES: usize = 1 << 20;
@@ -53,9 +52,8 @@ impl<'a> Pages<'a> {
             return Ok(None);
         }
         let mut rows = reader.rows(&self.query()).await?;
-        // A node of an earlier release cannot show a NaN's bits.
         let with_nan = self.columns_with_nan(&rows);
-        if !with_nan.is_empty() && !reader.rows(NEWEST_FORMAT_QUERY).await?.is_empty() {
+        if !with_nan.is_empty() {
             self.exact.extend(with_nan);
             rows = reader.rows(&self.query()).await?;
         }

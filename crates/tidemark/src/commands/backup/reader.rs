@@ -16,8 +16,6 @@ const BLOCK_BYTES_MAX: usize = 4 << 20;
 const STATEMENT_OVERHEAD_BYTES: usize = 1024;
 const DIGEST_QUERY: &str = "SELECT text FROM tidemark.schema_state WHERE kind = 'catalog'";
 const COPY_TOO_STALE: &str = "55T02";
-const UNDEFINED_OBJECT: &str = "42704";
-const UNDEFINED_TABLE: &str = "42P01";
 
 pub struct Reader {
     target: Target,
@@ -42,10 +40,7 @@ impl Reader {
         without: Vec<String>,
     ) -> anyhow::Result<Self> {
         let sql = format!("SET tidemark.at = '{position}'; BEGIN READ ONLY; {DIGEST_QUERY}");
-        let answer = ask(&mut connection, &sql).await;
-        let is_older = answer.as_ref().is_err_and(|failure| failure.code() == UNDEFINED_TABLE);
-        ensure!(!is_older, "its nodes run an earlier release, so back it up with that release's program");
-        let answer = answer?;
+        let answer = ask(&mut connection, &sql).await?;
         let digest =
             answer.outcomes.last().and_then(|outcome| outcome.value()).context("it has no catalog")?.to_owned();
         Ok(Self { target, node, position, without, connection, block_bytes: 0, digest })
@@ -70,9 +65,7 @@ impl Reader {
 /// Has a group's member show its rows without waiting for `sites`, and an idle site show those that it has yet to erase. If these
 /// sites are lost, the rows may be nowhere else.
 pub async fn prepare(connection: &mut Connection, sites: &[String]) -> Result<(), Failure> {
-    let told = ask(connection, &format!("SET {KNOWN_DUMP_EDITION} = {DUMP_EDITION}")).await;
-    // A node that has no such setting is of an earlier release.
-    told.err().filter(|failure| failure.code() != UNDEFINED_OBJECT).map_or(Ok(()), Err)?;
+    ask(connection, &format!("SET {KNOWN_DUMP_EDITION} = {DUMP_EDITION}")).await?;
     if !sites.is_empty() {
         let sites = literal(&sites.join(","));
         ask(connection, &format!("SET {USE_UNACCEPTED_ROWS} = on; SET {WITHOUT_SITES} = {sites}")).await?;

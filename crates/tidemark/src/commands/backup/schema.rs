@@ -21,11 +21,6 @@ pub trait Destination {
     fn define(&mut self, statements: &str) -> anyhow::Result<Result<(), Failure>>;
 
     fn has_site(&self, name: &str) -> bool;
-
-    /// Nodes of an earlier release cannot.
-    fn can_close_tables(&mut self) -> anyhow::Result<bool> {
-        Ok(self.define("ALTER TABLE IF EXISTS \"no such table\" SET (tidemark.awaits_restore = off)")?.is_ok())
-    }
 }
 
 pub struct Rebuild<'backup, D> {
@@ -39,17 +34,15 @@ pub struct Rebuild<'backup, D> {
 pub struct Made<'backup> {
     pub tables: Vec<(&'backup Table, TableParts)>,
     pub indexes: Vec<&'backup Definition>,
-    are_closed: bool,
 }
 
 impl<'backup, D: Destination> Rebuild<'backup, D> {
     pub fn before_rows(&mut self, without_index: &[String]) -> anyhow::Result<Made<'backup>> {
-        let are_closed = self.destination.can_close_tables()?;
-        let (manifest, mut made) = (self.manifest, Made { tables: Vec::new(), indexes: Vec::new(), are_closed });
+        let (manifest, mut made) = (self.manifest, Made { tables: Vec::new(), indexes: Vec::new() });
         self.in_any_order("schema", manifest.definitions("schema"), "")?;
         for table in &manifest.tables {
             let object = format!("table {}, with its {} rows in {}", table.name, table.rows, table.file);
-            let close = if are_closed { format!("; {}", table.closing_statement(true)) } else { String::new() };
+            let close = format!("; {}", table.closing_statement(true));
             match manifest.parts_of(table) {
                 Ok(parts) if self.define_or_list(&object, &format!("{}{close}", parts.create))? => {
                     made.tables.push((table, parts))
@@ -108,7 +101,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
 
     /// The last step, since the first administrator's clients can log in all along.
     pub fn open_to_writers(&mut self, made: &Made) -> anyhow::Result<()> {
-        for tables in made.tables.chunks(TABLES_OPENED_AT_ONCE).filter(|_| made.are_closed) {
+        for tables in made.tables.chunks(TABLES_OPENED_AT_ONCE) {
             self.define(&Vec::from_iter(tables.iter().map(|(table, _)| table.closing_statement(false))).join("; "))??;
         }
         Ok(())

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use tidemark_base::{Appointment, Format, Heirs};
+use tidemark_base::{Appointment, Heirs};
 use tidemark_plan::Cluster;
 use tidemark_server::AdminRefusal;
 
@@ -40,7 +40,6 @@ async fn tell(appointment: &Appointment, survivors: &Roster, site: &str) -> anyh
     let start = Instant::now();
     loop {
         if let Some((leader, status)) = leaders(survivors.members_of(site)).await.pop() {
-            ensure!(status.core.format >= Format::ELEVEN, "that needs {}. Instead, {BY_HAND}", Format::ELEVEN);
             let listed = &status.core.placement.admin_sites;
             if !appointment.applies_to(listed) {
                 // Every run tells the sites in the same order, so this one has told none yet.

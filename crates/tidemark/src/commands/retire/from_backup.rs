@@ -44,8 +44,6 @@ pub struct Target {
     /// Of the tables that exist, and of those that have one.
     pub layouts: BTreeMap<String, LayoutId>,
     pub homes: BTreeMap<String, String>,
-    /// False if an heir has a node of the last release. That never replaces an id's record, so a doubt would stay.
-    pub can_settle_ids: bool,
 }
 
 /// Tables, each with an owner.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::{
-    Format, Heirs, OwnerId, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
+    Heirs, OwnerId, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
 };
 use tidemark_harness::Topology;
 use tidemark_plan::Cluster;
@@ -21,7 +21,7 @@ use crate::commands::apply::standing::Standing;
 use crate::commands::apply::{nodes, progress};
 use crate::local::Folder;
 use crate::output::{note, say};
-use crate::survey::{Roster, ask_each};
+use crate::survey::Roster;
 
 /// A handover is given up on when its site has been silent for this long.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
@@ -402,11 +402,7 @@ impl Job {
         let Some(backup) = self.backup.clone().filter(|_| placement.spec().loss.is_some()) else {
             return Ok(T::default());
         };
-        let heirs =
-            outlook.survivors.members.iter().filter(|it| placement.spec().heirs.values().any(|heir| *heir == it.site));
-        let nodes = ask_each(heirs, async |member| member.admin.status().await.ok()).await;
         let target = Target {
-            can_settle_ids: nodes.iter().flatten().all(|it| it.core.formats_known.newest >= Format::ELEVEN),
             folder: self.folder.clone(),
             survivors: self.topology(outlook)?,
             placement: placement.clone(),

@@ -1,7 +1,7 @@
 //! Tells the operator what a retirement would keep, lose and move.
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{Format, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage};
+use tidemark_base::{Formats, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage};
 
 use super::job::{Job, Outlook};
 use super::list;
@@ -10,8 +10,18 @@ use crate::commands::apply::standing::leaders;
 use crate::commands::apply::warn_of_dropped_fills;
 use crate::output::{note, say};
 
+/// Nodes in an earlier one would drop part of what this program tells them, and then confirm request ids whose rows they lack.
+async fn require_known_format(outlook: &Outlook, heirs: &Heirs) -> anyhow::Result<()> {
+    let leaders = leaders(outlook.present.members.iter().filter(|it| !heirs.contains_key(&it.site))).await;
+    match leaders.iter().map(|(_, it)| it.core.format).max().filter(|&it| it < Formats::KNOWN.oldest) {
+        Some(format) => bail!("the cluster is in {format}, so retire it with the program that its nodes run"),
+        None => Ok(()),
+    }
+}
+
 impl Job {
     pub async fn preview(&mut self, outlook: &Outlook) -> anyhow::Result<()> {
+        require_known_format(outlook, &self.heirs).await?;
         let (standing, sites, roster) = (&outlook.standing, list(self.heirs.keys()), self.folder.roster()?);
         let (placement, outrun) = (&standing.in_force.placement, self.outrun_by_backup(outlook));
         let spec = placement.spec();
@@ -114,14 +124,9 @@ async fn show_inheritance(outlook: &Outlook, site: &str, heir: &str) {
         say!("{heir} gets the copies that {site} holds:\n{}", gained.join("\n"));
     }
     say!("The roles that may log in at {site} may then log in at {heir}.");
-    let passes_wards =
-        leaders(outlook.present.members.iter()).await.iter().any(|(_, it)| it.core.format >= Format::ELEVEN);
     for owner in spec.wards_of(site).keys() {
         match with.standby_of(owner) {
-            Some(standby) if passes_wards => say!("{standby} becomes the standby of {owner}, in place of {site}."),
-            Some(_) => note!(
-                "warning: before `tidemark upgrade`, {owner} may lose its standby, {site}. See `tidemark status` afterwards."
-            ),
+            Some(standby) => say!("{standby} becomes the standby of {owner}, in place of {site}."),
             None => note!("warning: {owner} loses its standby, {site}. Give it another with `tidemark apply`."),
         }
     }

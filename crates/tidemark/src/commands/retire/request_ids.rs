@@ -23,7 +23,7 @@ impl Backup {
             let progress = Progress::open(&to.file(first, "requests"), "request ids")?;
             let (mut cluster, backup) = (to.cluster(progress)?, self.of(first));
             let mut presumed = to.presumed_parts(place);
-            presumed.retain(|_, (_, parts)| to.can_settle_ids && !parts.is_empty());
+            presumed.retain(|_, (_, parts)| !parts.is_empty());
             let mark = |owner: &str, record: &[u8]| {
                 if let Some((site, parts)) = presumed.get(owner).filter(|_| Provenance::of(record).is_none()) {
                     let (position, doubt) = (Some(Position::MIN), Some(Doubt::UntilLoaded));

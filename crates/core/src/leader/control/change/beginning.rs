@@ -36,11 +36,11 @@ pub(super) fn begin(
     if plan.placement.is_retired(site) {
         return Err(format!("{name} cannot coordinate its own retirement"));
     }
-    let placement = old.placement.followed_by(plan.placement.spec().in_format(format));
+    let placement = old.placement.followed_by(plan.placement.spec().clone());
     let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
     let new = if new.is_same_as(&old) { old.renewed_as(&new) } else { new };
-    let format = Some(format).filter(|&it| it >= Format::ELEVEN);
-    let change = Change { old, new, sequel: sequel.map(PlanSpec::of), format, warrants: format.and(warrants.cloned()) };
+    let change =
+        Change { old, new, sequel: sequel.map(PlanSpec::of), format: Some(format), warrants: warrants.cloned() };
     if !change.is_well_formed() {
         return Err("the plan is not one that a node can run by".into());
     }

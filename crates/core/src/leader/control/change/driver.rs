@@ -381,5 +381,5 @@ fn clock_limit(host: &Host) -> Tick {
 }
 
 fn format_in_force(host: &Host) -> Format {
-    host.replica.state.frontier.changes.course.format
+    host.replica.state.frontier.changes.course.format.max(tidemark_base::Formats::KNOWN.oldest)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidemark_base::{Format, Fragment, LayoutId, OwnerId, Position, SiteId, Stage, encoding};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Position, SiteId, Stage, encoding};
 use tidemark_server::NodeStatus;
 
 use crate::commands::apply::standing::Standing;
@@ -30,7 +30,7 @@ pub fn noted(dir: &Path, site: &str) -> Option<(Vec<Vec<Stalled>>, Parts)> {
 }
 
 /// Does that for those of the lost `sites` that have yet to be removed. Returns the format that is in force.
-pub async fn note_copies(folder: &Folder, sites: &[String], standing: &Standing) -> anyhow::Result<Format> {
+pub async fn note_copies(folder: &Folder, sites: &[String], standing: &Standing) -> anyhow::Result<()> {
     let (roster, aim) = (folder.roster()?, &standing.aim.placement);
     let survivors = roster.members.iter().filter(|member| !sites.contains(&member.site));
     let statuses =
@@ -69,7 +69,7 @@ pub async fn note_copies(folder: &Folder, sites: &[String], standing: &Standing)
         let note = encoding::encode(&(&all, parts_of(site, standing, &statuses)));
         std::fs::write(note_of_copies(&folder.path, name), note)?;
     }
-    Ok(statuses.iter().map(|(it, _)| it.core.format).max().unwrap_or_default())
+    Ok(())
 }
 
 fn is_handing_over(standing: &Standing, site: SiteId) -> bool {

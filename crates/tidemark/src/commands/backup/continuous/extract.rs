@@ -30,7 +30,7 @@ pub enum Wanted<'a> {
     /// With its schema, as SQL writes it.
     Table(&'a str),
     /// The rows of these `owners`, and all that none of the `survivors` could write. Also their request ids, if so said.
-    Lost { owners: &'a [String], survivors: &'a BTreeSet<String>, with_request_ids: bool },
+    Lost { owners: &'a [String], survivors: &'a BTreeSet<String> },
 }
 
 /// Replaces the folder `out`. The manifest has yet to be sealed.
@@ -58,7 +58,7 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
         let ends = placement.authors(owner).iter().filter_map(|&site| choice.end_of(placement.site_name(site)));
         manifest.ends.extend(ends.min().map(|end| (placement.owner_name(owner).to_owned(), end.to_string())));
     }
-    let with_request_ids = matches!(wanted, Wanted::Lost { with_request_ids: true, .. });
+    let with_request_ids = matches!(wanted, Wanted::Lost { .. });
     let id_of = |table: &Table| ids.get(&table.qualified_name()).copied().context("a table has no id");
     let tables: Vec<TableId> = manifest.tables.iter().map(id_of).collect::<Result<_, _>>()?;
 

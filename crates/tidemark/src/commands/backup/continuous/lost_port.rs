@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tidemark_archive::{Bucket, Inventory};
-use tidemark_base::{Format, Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Withheld};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Withheld};
 
 use super::copy_ends::{Parts, Stalled, note_copies, noted};
 use super::extract::{Wanted, extract};
@@ -49,7 +49,7 @@ pub async fn extract_sites(
     let owners = aim.owners().filter(|&owner| aim.writers(owner).iter().all(is_lost));
     let closed = aim.spec().losses().flat_map(|loss| loss.holders.keys().chain(&loss.earlier));
     let owners = Vec::from_iter(owners.chain(closed.map(|it| it.1)).map(|owner| aim.owner_name(owner).to_owned()));
-    let may_close = note_copies(folder, &named, standing).await? >= Format::ELEVEN;
+    note_copies(folder, &named, standing).await?;
     let (url, history) = (url.to_owned(), folder.cluster_id()?.context("the cluster has no id")?);
     let is_changing = standing.unfinished.is_some() || aim.sealed_sites().next().is_some();
     let work = move || {
@@ -62,15 +62,13 @@ pub async fn extract_sites(
         }
         // A site that is joining cannot begin to save before the retirement has gathered the rows.
         survivors.retain(|it| !is_changing || end_of(it).is_some());
-        let (mut lost, mut with_request_ids) = (BTreeMap::new(), true);
+        let mut lost = BTreeMap::new();
         let (mut last_writes, mut ahead_of_copies) = (BTreeMap::new(), BTreeSet::new());
         let is_removing = sites.iter().any(|it| aim.site_named(it).is_some());
         for name in &sites {
             let saved = end_of(name).with_context(|| format!("{url} has nothing from this cluster's {name}"))?;
             let site = aim.site_ever_named(name).context("there is no such site")?;
             let (copies, parts) = noted(&dir, name).unzip();
-            // Before format 11 no id can be left in doubt.
-            with_request_ids &= copies.is_some() || may_close;
             let least = least_end_of_copies(name, saved, (copies.as_deref(), parts.as_ref()), end_of);
             let ends_of_part = |part| ends_of_part(&aim, site, parts.as_ref(), part);
             let writes = LastWrites { placement: &aim, site, between: (least, saved) };
@@ -78,7 +76,7 @@ pub async fn extract_sites(
             let stays_closed = |part| {
                 let (fragment, key) = (Fragment::any_of(part), aim.key_of(Fragment::any_of(part)));
                 // A removal closes what the backup outruns, also among the rows that are sealed already.
-                may_close && is_removing
+                is_removing
                     || aim.withheld(fragment) == Some(Withheld::Unaccepted)
                     || aim.spec().losses().any(|loss| loss.outrun.contains(&key))
             };
@@ -86,7 +84,7 @@ pub async fn extract_sites(
             // No transaction is loaded of which an open copy lacks its part.
             let position = open.iter().fold(saved, |position, &(_, whole)| position.min(whole));
             if position < saved {
-                warn_of_rest(name, (position, saved), may_close);
+                warn_of_rest(name, (position, saved));
             }
             ahead_of_copies.extend(closed.iter().map(|(part, _)| aim.owner_name(part.1).to_owned()));
             last_writes.insert(name, LastWrites { between: (least, position), ..writes });
@@ -99,12 +97,9 @@ pub async fn extract_sites(
         let choice = inventory.salvage(&lost, &awaited).context(
             "the backup cannot be read far enough. If another site is behind with its saving, let it catch up, and run this again",
         )?;
-        if !with_request_ids {
-            note!("warning: no request id is loaded, since the first run was made from another folder.");
-        }
-        let wanted = Wanted::Lost { owners: &owners, survivors: &survivors, with_request_ids };
+        let wanted = Wanted::Lost { owners: &owners, survivors: &survivors };
         let mut manifest = extract(&bucket, &choice, &wanted, &out)?;
-        for (name, writes) in last_writes.into_iter().filter(|(_, it)| may_close && it.between.0 < it.between.1) {
+        for (name, writes) in last_writes.into_iter().filter(|(_, it)| it.between.0 < it.between.1) {
             let file = format!("last-writes-{}.txt", writes.site.0);
             let (after, gap) = writes.save(&inventory, &out.join(&file))?;
             manifest.last_writes.insert(name.clone(), (file, after.to_string()));
@@ -128,13 +123,12 @@ fn fellow_authors(placement: &Placement, lost: &BTreeSet<String>, owners: &[Stri
     placement.owners().filter(is_wanted).flat_map(authors).collect()
 }
 
-fn warn_of_rest(name: &str, (position, saved): (Position, Position), may_close: bool) {
+fn warn_of_rest(name: &str, (position, saved): (Position, Position)) {
     note!(
         "warning: the backup of {name} goes on to {}, past the other sites' copies. Only what is up to {} is \
-         loaded, since {}. `tidemark restore URL --table` shows the rest.",
+         loaded, since the first run did not read it. `tidemark restore URL --table` shows the rest.",
         shown(saved),
-        shown(position),
-        if may_close { "the first run did not read it" } else { "the cluster has yet to be upgraded" }
+        shown(position)
     );
 }
 

@@ -34,17 +34,13 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
         let parts = TableParts::of_copy(&definition.statement, &new)?;
         table.name.clone_from(&new);
         let mut cluster = Cluster::new(endpoints, topology, Progress::open(&scratch.join("progress"), &new)?)?;
-        let is_closed = cluster.can_close_tables()?;
-        let close = if is_closed { format!("; {}", table.closing_statement(true)) } else { String::new() };
-        cluster.define(&format!("{}{close}", parts.create))?.with_context(|| format!("cannot make {new}"))?;
+        cluster
+            .define(&format!("{}; {}", parts.create, table.closing_statement(true)))?
+            .with_context(|| format!("cannot make {new}"))?;
         let statement = format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement());
         let loaded = cluster.load(&table, &parts, statement, File::open(scratch.join(&table.file))?, false);
         let loaded = loaded.with_context(|| format!("{new} has only some of the rows; drop it, and run this again"))?;
-        if is_closed {
-            cluster
-                .define(&table.closing_statement(false))?
-                .with_context(|| format!("cannot open {new} to writers"))?;
-        }
+        cluster.define(&table.closing_statement(false))?.with_context(|| format!("cannot open {new} to writers"))?;
         match loaded.rejections() {
             Some(rejections) => bail!("{new} has all the other rows, but not these: {rejections}"),
             None => Ok(table.rows),
