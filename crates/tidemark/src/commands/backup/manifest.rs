@@ -63,6 +63,9 @@ pub struct Manifest {
     pub guesses: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub request_ids: Vec<RequestIds>,
+    /// Whether the ids of sites that were away have been sought in the others' receipts. Earlier releases did not say.
+    #[serde(default)]
+    pub has_sought_receipts: bool,
     /// By lost site: the file with its [last writes](super::last_writes) from a continuous backup, and the position that they follow.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub last_writes: BTreeMap<String, (String, String)>,
@@ -210,6 +213,7 @@ impl Manifest {
             flaws,
             guesses,
             request_ids,
+            has_sought_receipts: true,
             last_writes: BTreeMap::new(),
             gaps: Vec::new(),
             ahead_of_copies: BTreeSet::new(),

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Writer;
 use tidemark_sql::literal;
@@ -20,6 +21,8 @@ use super::reader::Reader;
 use super::restore::Cluster;
 use super::schema::Rebuild;
 use crate::output::note;
+
+const ID_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// The ids that `site` answered for in the name of `owner`, which is itself or a retired site whose heir it is.
 #[derive(Serialize, Deserialize)]
@@ -99,6 +102,22 @@ pub fn find(manifest: &Manifest, backup: &Path, sought: impl Fn(&str) -> bool) -
         }
     }
     Ok(found)
+}
+
+/// Refuses a backup that may have the writes of a site that was away without their ids, as in format 10, until those have lapsed.
+pub fn require_ids_of_absent_sites(manifest: &Manifest, age: Duration) -> anyhow::Result<()> {
+    let has_their_writes = !manifest.lacking.is_empty() && !manifest.incomplete.is_empty();
+    let is_from_receipts = |ids: &RequestIds| ids.file != RequestIds::new(&ids.site, &ids.owner).file;
+    let has_their_ids = manifest.has_sought_receipts || manifest.request_ids.iter().any(is_from_receipts);
+    ensure!(
+        !has_their_writes || has_their_ids || age >= ID_LIFETIME,
+        "an earlier release made this backup without {}, and it may have writes of theirs without the request ids. \
+         A repeat of such a request would take effect again, so nothing was restored.\n\
+         Wait until the backup is a day old, when the ids lapse anyway. Or see to it that no application repeats \
+         a request from before the backup, and add --give-up-request-ids.",
+        Vec::from_iter(manifest.lacking.iter().map(String::as_str)).join(", ")
+    );
+    Ok(())
 }
 
 /// An id can be restored only after its role, and the role's clients must not repeat anything in between. So this has the roles

@@ -10,7 +10,7 @@ use std::fs::File;
 use std::io::Seek;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_base::Position;
@@ -57,6 +57,10 @@ pub struct Arguments {
     /// Leave out an index. May be repeated
     #[arg(long, value_name = "NAME")]
     without_index: Vec<String>,
+
+    /// Restore an earlier release's `backup --without` at once, although repeats of the absent sites' requests may take effect again
+    #[arg(long)]
+    give_up_request_ids: bool,
 
     #[command(flatten)]
     continuous: continuous::Arguments,
@@ -125,6 +129,11 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     if manifest.is_older() {
         note!("warning: a backup of that release has no request ids, so a repeat of a request in it will run again");
     }
+    let (now, taken) =
+        (u64::try_from(jiff::Timestamp::now().as_microsecond())?, manifest.position.parse::<Position>()?.tick.0);
+    if !arguments.give_up_request_ids {
+        requests::require_ids_of_absent_sites(&manifest, Duration::from_micros(now.saturating_sub(taken)))?;
+    }
     crossings::add_to(&mut manifest, backup)?;
     let progress_file = progress_file(&folder);
     let mut first = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
@@ -142,8 +151,7 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     }
     torn.retain(|owner| topology.owners().any(|known| known == owner));
     let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position))?;
-    let now = u64::try_from(jiff::Timestamp::now().as_microsecond())?;
-    manifest.age = progress.keep_age(now.abs_diff(manifest.position.parse::<Position>()?.tick.0))?;
+    manifest.age = progress.keep_age(now.abs_diff(taken))?;
     let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =
         Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };
