@@ -14,6 +14,6 @@ An empty record would have been simpler, but gives `55T07` while the rows may ye
 **Cost:** if any of those rows are left out, every such id gets `55T07`, whatever it wrote. In format 10 so does each if the heir turns out to have been filled by a handover, and the cluster accepts unasked.
 The field is written in format 10 too, where the last release skips it.
 
-**Left:** an heir with a node of the last release confirms them as that release does, since it never replaces a record. Such an id is also taken to be covered by every copy, as it has no position.
+**Left:** a node of format 10 confirmed them all the same, so `retire` now [refuses a cluster in that format](../leaving-format-10.md). Such an id is taken to be covered by every copy, as it has no position.
 
 **Test:** `tests/defects/backups/old_id_is_confirmed_without_its_rows.py`.

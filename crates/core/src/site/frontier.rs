@@ -477,7 +477,7 @@ impl Frontier {
     pub fn stream_end(&self, writer: SiteId) -> tidemark_base::StreamEnd {
         let inbox = self.inbox(writer);
         let inheritance = inbox.inheritance.or_else(|| self.new_copies.inheritance(writer, inbox));
-        inbox.stream_end(inheritance, self.changes.course.is_past_format_10())
+        inbox.stream_end(inheritance, self.changes.course.format)
     }
 
     /// The fragments that may have receipts of `issuer`.

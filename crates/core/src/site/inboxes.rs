@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    EarlierTenures, Fragment, Lane, LastUpdates, LayoutId, Moment, OwnerId, PartSet, Placement, Position, SiteId,
-    Stage, StreamEnd, adapter,
+    EarlierTenures, Format, Fragment, Lane, LastUpdates, LayoutId, Moment, OwnerId, PartSet, Placement, Position,
+    SiteId, Stage, StreamEnd, adapter,
 };
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
@@ -162,7 +162,7 @@ impl Inbox {
     }
 
     /// How far the stream has got. That is final once its writer has been removed.
-    pub(super) fn stream_end(&self, inheritance: Option<Inheritance>, names_updates: bool) -> StreamEnd {
+    pub(super) fn stream_end(&self, inheritance: Option<Inheritance>, format: Format) -> StreamEnd {
         #[cfg(debug_assertions)]
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
             return StreamEnd::NOTHING;
@@ -195,7 +195,7 @@ impl Inbox {
             record_of_dropped,
             last_updates_of_dropped: LastUpdates(self.last_update_of_dropped),
             has_settled,
-            last_updates: LastUpdates(names_updates.then_some(self.last_update)),
+            last_updates: LastUpdates((format >= Format::ELEVEN).then_some(self.last_update)),
             unfilled: None,
             has_later_rows,
         }

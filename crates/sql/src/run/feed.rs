@@ -153,7 +153,7 @@ impl<'run> Machine<'run> {
     fn resolve(&mut self, place: Option<FeedCursor>, feed: &Feed) -> Result<(u64, Option<Position>)> {
         let Some(FeedCursor { seq, position, .. }) = place else {
             // Nothing says where such a key came into force, and an update from before that may have changed it.
-            if feed.table.later_key(|| self.access.format()).is_some() && feed.table.key_added_at.is_none() {
+            if feed.table.later_key().is_some() && feed.table.key_added_at.is_none() {
                 return Err(feed.gone(feed.base, "the feed may begin before the table had its primary key").into());
             }
             return Ok((feed.floor, None));

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Format, Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
+use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};

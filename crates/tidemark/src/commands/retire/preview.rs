@@ -1,7 +1,7 @@
 //! Tells the operator what a retirement would keep, lose and move.
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{Formats, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage};
+use tidemark_base::{Formats, Heirs, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage};
 
 use super::job::{Job, Outlook};
 use super::list;
