@@ -103,21 +103,7 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     // Those that were left out whole have no part of anything.
     torn.retain(|owner| !manifest.lacking.contains(owner) || manifest.owners.contains(owner));
     if arguments.check {
-        advice.extend((!torn.is_empty()).then(|| unaccepted::advice(&torn, "tidemark restore --accept")));
-        let shared = doubts::shared_ids(&manifest, backup)?.join("\n");
-        if !shared.is_empty() {
-            advice += &format!(
-                "\nThese have ids that two owners both have, and a restore names the rows to delete:\n{shared}"
-            );
-        }
-        let unreadable = |table: &Table| Some(format!("table {}: {:#}", table.name, manifest.parts_of(table).err()?));
-        let flaws =
-            BTreeSet::from_iter(manifest.flaws.iter().cloned().chain(manifest.tables.iter().filter_map(unreadable)));
-        let flaws = Vec::from_iter(flaws).join("\n");
-        ensure!(flaws.is_empty(), "{shown} is undamaged, but a restore would not bring back:\n{flaws}{advice}");
-        ensure!(advice.is_empty(), "{shown} is undamaged, and a restore would bring back all of it.{advice}");
-        say!("{shown} is whole: {}.", manifest.summary());
-        return Ok(());
+        return check(&manifest, backup, &torn, advice);
     }
     let folder = arguments.folder.open()?;
     let endpoints = folder.endpoints()?;
@@ -179,6 +165,25 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     );
     ensure!(advice.is_empty(), "all is restored: {}.{advice}", manifest.summary());
     say!("Restored {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
+    Ok(())
+}
+
+/// `--check`: fails with all that a restore would lack or advise.
+fn check(manifest: &Manifest, backup: &Path, torn: &[String], mut advice: String) -> anyhow::Result<()> {
+    let shown = backup.display();
+    advice.extend((!torn.is_empty()).then(|| unaccepted::advice(torn, "tidemark restore --accept")));
+    let shared = doubts::shared_ids(manifest, backup)?.join("\n");
+    if !shared.is_empty() {
+        advice +=
+            &format!("\nThese have ids that two owners both have, and a restore names the rows to delete:\n{shared}");
+    }
+    let unreadable = |table: &Table| Some(format!("table {}: {:#}", table.name, manifest.parts_of(table).err()?));
+    let flaws =
+        BTreeSet::from_iter(manifest.flaws.iter().cloned().chain(manifest.tables.iter().filter_map(unreadable)));
+    let flaws = Vec::from_iter(flaws).join("\n");
+    ensure!(flaws.is_empty(), "{shown} is undamaged, but a restore would not bring back:\n{flaws}{advice}");
+    ensure!(advice.is_empty(), "{shown} is undamaged, and a restore would bring back all of it.{advice}");
+    say!("{shown} is whole: {}.", manifest.summary());
     Ok(())
 }
 
