@@ -46,3 +46,12 @@ could hide rows but never add any. Choosing a plan by the parameters' values, as
 are shared between sessions and replayed by the leader.
 
 The random test builds its conditions by changing a word or two in the indexes' own predicates, and runs each under four plans.
+
+## Generated columns
+
+They share the check of immutability, but not the frame. Their values are stored, so only a write computes them, as it does a CHECK.
+An UPDATE lists each one that reads an assigned column among its assignments. So keys, indexes, foreign keys and summaries follow
+with no code of their own.
+
+A restore could compute the values again. But its tables are made before their functions, and a function may have been replaced since
+a row was written. So it loads the saved values into an ordinary column, and makes that generated afterwards.

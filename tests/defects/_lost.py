@@ -15,7 +15,7 @@ UNACCEPTED = "SET tidemark.use_unaccepted_rows = on; "
 
 
 @contextlib.contextmanager
-def lost_after(*writes):
+def lost_after(*writes, before="SELECT"):
     with store() as (_, url), cluster(CLUSTER % url) as (folder, sites):
 
         def arrives(site, table, count):
@@ -23,6 +23,7 @@ def lost_after(*writes):
             becomes(lambda: attempt(connect(sites[site]), query) == [(count,)], 60) or not_staged(f"{site} is behind")
 
         sql(b := connect(sites["B"]), TABLES), sql(b, "INSERT INTO sailings SELECT 'B', n, 1 FROM generate_series(1, 3) n")
+        sql(b, before)
         arrives("A", "sailings", 3)
         must(folder, "fault", "partition", "B", "A", "--no-detours")
         for write in [*writes, "INSERT INTO notes VALUES ('B')"]:

@@ -40,7 +40,8 @@ pub use new_history::{begin_new_history, table_ids};
 pub use objects::{Namespace, PUBLIC_COMMENT, View};
 pub use sequence::{Block, Counter, Sequence, Series};
 pub use table::{
-    Check, Commented, GivenIds, HOME_COLUMN, Identity, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table, TableColumn, VERSION,
+    Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table, TableColumn,
+    VERSION,
 };
 use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId, encoding};
 use tidemark_value::{Modifier, Type, row};

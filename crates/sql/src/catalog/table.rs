@@ -169,6 +169,19 @@ pub struct TableColumn {
     /// Set if it is internal, or has been dropped. `*` leaves it out.
     #[cbor(n(6), default)]
     pub is_hidden: bool,
+    /// From format 12 on.
+    #[n(7)]
+    pub generation: Option<Generation>,
+}
+
+/// How a generated column is computed.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Generation {
+    /// It is written under [the search path of an index's texts](super::IndexForm::SEARCH_PATH).
+    #[n(0)]
+    pub source: String,
+    #[n(1)]
+    pub reads: Vec<usize>,
 }
 
 /// A `CHECK` constraint.
@@ -186,7 +199,7 @@ pub struct Check {
 
 impl TableColumn {
     pub fn new(name: String, of: Type, modifier: Modifier) -> Self {
-        Self { name, of, modifier, not_null: false, default: None, identity: None, is_hidden: false }
+        Self { name, of, modifier, not_null: false, default: None, identity: None, is_hidden: false, generation: None }
     }
 
     /// What keeps the place of the column with this attribute number, under the name that PostgreSQL gives it.
@@ -393,6 +406,11 @@ impl Table {
     /// Those that `*` stands for, each after its index.
     pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &TableColumn)> {
         self.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden)
+    }
+
+    /// Each after its column's index.
+    pub fn generations(&self) -> impl Iterator<Item = (usize, &Generation)> {
+        self.columns.iter().enumerate().filter_map(|(at, column)| Some((at, column.generation.as_ref()?)))
     }
 
     pub fn visible_column(&self, name: &str) -> Option<usize> {

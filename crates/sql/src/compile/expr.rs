@@ -90,7 +90,7 @@ impl Compiler<'_> {
     pub fn subquery_columns(&mut self, written: &tree::Select, kind: SubqueryKind) -> Result<(Subquery, Vec<Column>)> {
         if self.refuses_subqueries {
             return Err(unsupported(
-                "a subquery in a CHECK, a DEFAULT or an index",
+                "a subquery in a CHECK, a DEFAULT, an index or a generated column",
                 "In a CHECK or a DEFAULT, use a function.",
             )
             .into());

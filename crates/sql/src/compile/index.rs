@@ -8,7 +8,7 @@ use tidemark_value::{Cast, Type, Volatility};
 
 use super::planner::is_total;
 use super::{Compiler, Typed, compile_function};
-use crate::catalog::{Dependency, Function, Index, IndexForm, Table, VERSION};
+use crate::catalog::{Dependency, Function, Index, IndexExpression, IndexForm, Table, VERSION};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Builtin, Expr, Formulas, Literals, Routine};
 use crate::run::bare_plan;
@@ -59,7 +59,11 @@ pub fn examine_form(table: &Table, form: &IndexForm, path: Option<&str>, access:
     let (expressions, types) = typed.into_iter().map(|it| (it.expr, it.of)).unzip();
     let reads = Vec::from_iter(BTreeSet::from_iter(compiler.references.iter().copied()));
     if reads.contains(&columns) {
-        return Err(unsupported(format!("an index on {VERSION}"), "Follow changes with tidemark.changes.").into());
+        return Err(unsupported(
+            format!("{VERSION} in an index or a generated column"),
+            "Follow changes with tidemark.changes.",
+        )
+        .into());
     }
     let (mut plan, mut functions) = (bare_plan(compiler.unit.frame_slots), Vec::new());
     for callee in &compiler.unit.callees {
@@ -74,6 +78,24 @@ pub fn examine_form(table: &Table, form: &IndexForm, path: Option<&str>, access:
     Ok(Examined { formulas, types, reads, functions, literals: compiler.unit.literals, calls_new_function })
 }
 
+/// The same for the expression of a generated column. Returns the columns that it reads.
+pub fn examine_generation(
+    table: &Table,
+    source: &str,
+    path: Option<&str>,
+    access: &mut dyn Access,
+) -> Result<(Vec<usize>, Literals)> {
+    let expression = IndexExpression { source: source.to_owned(), of: Type::Unknown, name: String::new() };
+    let form = IndexForm { expressions: vec![expression], ..IndexForm::default() };
+    match Error::apart(examine_form(table, &form, path, access))? {
+        Ok(examined) => Ok((examined.reads, examined.literals)),
+        Err(error) if error.code == sqlstate::INVALID_OBJECT_DEFINITION => {
+            Err(fail(error.code, "generation expression is not immutable").into())
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
 /// PostgreSQL takes `IMMUTABLE` on trust. Here every holder must find the same entry, so the body may use only its arguments.
 fn pure_routine(mut function: Function, path: Option<&str>, access: &mut dyn Access) -> Result<Routine> {
     let own_path = function.search_path.take().filter(|_| path != Some(IndexForm::SEARCH_PATH));
@@ -82,9 +104,11 @@ fn pure_routine(mut function: Function, path: Option<&str>, access: &mut dyn Acc
     let unit = &routine.unit;
     let reads_more = !unit.requirements.is_empty() || !unit.callees.is_empty() || unit.reads_feed_or_draw;
     if reads_more || unit.has_volatile_call || unit.reads_local_state() || unit.has_failing_step {
-        let what =
-            format!("an index on {}, which uses more than its arguments and immutable built-ins,", function.name);
-        return Err(unsupported(what, "Store its result in a column, and index that.").into());
+        let what = format!(
+            "storing what {} gives, which uses more than its arguments and immutable built-ins,",
+            function.name
+        );
+        return Err(unsupported(what, "Write its result into an ordinary column.").into());
     }
     Ok(Routine { search_path: None, is_definer: false, ..routine })
 }

@@ -24,6 +24,7 @@ mod constants;
 mod copies;
 mod expr;
 mod from;
+mod generated;
 mod implication;
 mod index;
 mod intrinsic;
@@ -58,7 +59,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_base::{Access, TableId};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
 
-pub use index::{examine_form, formulas_of, may_fail};
+pub use generated::not_for_copy;
+pub use index::{examine_form, examine_generation, formulas_of, may_fail};
 pub use output::default_name;
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;

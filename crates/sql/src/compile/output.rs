@@ -63,6 +63,7 @@ impl Compiler<'_> {
                 return Err(fail(sqlstate::TOO_MANY_COLUMNS, message).into());
             }
         }
+        self.leave_out_generated(items, &mut outputs)?;
         Ok(outputs)
     }
 

@@ -28,6 +28,9 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Vec<Ve
         })?;
     }
     let relation = compiler.table_relation(table, None)?;
+    for (at, _) in table.generations() {
+        compiler.generation(&relation, &table.columns[at])?;
+    }
     let read = |check: &Check| {
         compiler.references.clear();
         compiler.check(&relation, check)?;
@@ -117,7 +120,9 @@ impl Compiler<'_> {
             return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
         }
         if columns.is_empty() {
-            columns.extend(table.visible_columns().map(|(column, _)| column));
+            let is_listed =
+                |column: &TableColumn| column.generation.is_none() || written.rows != InsertRows::Parameters;
+            columns.extend(table.visible_columns().filter(|(_, column)| is_listed(column)).map(|(at, _)| at));
         }
         let targets: Vec<_> = columns.iter().map(|&column| &table.columns[column]).collect();
         let mut insert = Insert {
@@ -126,6 +131,7 @@ impl Compiler<'_> {
             rows: vec![],
             defaults: vec![],
             absent: vec![],
+            saved: vec![],
             draws_row_ids: table.has_row_ids() && !columns.contains(&table.key[1]),
             conflict: Conflict::Fail,
             arbiters: Arbiters::default(),
@@ -139,7 +145,9 @@ impl Compiler<'_> {
         }
         columns.truncate(width);
         for (at, &column) in columns.iter().enumerate() {
-            if !matches!(&written.rows, InsertRows::Values(rows) if rows.iter().all(|row| row[at] == Written::Default))
+            if written.rows == InsertRows::Parameters && table.columns[column].generation.is_some() {
+                insert.saved.push(column);
+            } else if !matches!(&written.rows, InsertRows::Values(rows) if rows.iter().all(|row| row[at] == Written::Default))
             {
                 require_not_generated(&table, column, written.overrides)?;
             }
@@ -293,6 +301,13 @@ impl Compiler<'_> {
             }
             assignments.push((column, self.column_value(table, value, &table.columns[column])?));
         }
+        // These stand for the generated columns that follow, which are computed once the others have their new values.
+        for (at, generation) in table.generations() {
+            let is_assigned = |column: &usize| assignments.iter().any(|(other, _)| other == column);
+            if !is_assigned(&at) && generation.reads.iter().any(is_assigned) {
+                assignments.push((at, Expr::NULL));
+            }
+        }
         // PostgreSQL evaluates them in the order of the columns.
         assignments.sort_by_key(|(column, _)| *column);
         let assigns = |key: &[usize]| assignments.iter().any(|(column, _)| key.contains(column));
@@ -328,6 +343,7 @@ impl Compiler<'_> {
             Relation { name: name.to_owned(), schema: Some(schema.to_owned()), ..scope.relations[0].clone() };
         let (row, checks) = (as_named.first, table.checks.iter().filter(|_| !kind.deletes()));
         let mut checks = checks.map(|check| self.check(&as_named, check)).collect::<Result<Vec<_>>>()?;
+        let generations = self.generations(&table, &as_named, &kind)?;
         for rule in table.rules_on_trial.iter().flat_map(|trial| &trial.rule).filter(|_| !kind.deletes()) {
             checks.push(self.rule(&table, rule, Some(row))?.0);
         }
@@ -345,6 +361,7 @@ impl Compiler<'_> {
                 row,
                 kind,
                 checks,
+                generations,
                 references,
                 returning,
                 memos: vec![],
@@ -391,7 +408,7 @@ impl Compiler<'_> {
     }
 
     /// Converts a value for a column.
-    fn store(&mut self, typed: Typed, column: &TableColumn) -> Result<Expr> {
+    pub fn store(&mut self, typed: Typed, column: &TableColumn) -> Result<Expr> {
         let (from, TableColumn { name, of, .. }) = (typed.of, column);
         let expr = self.cast(typed, *of, CastContext::Assignment)?.ok_or_else(|| {
             fail(
@@ -428,6 +445,10 @@ pub fn writable_column(table: &Table, name: &str) -> Checked<usize> {
 /// For a column that is given a value other than its default.
 fn require_not_generated(table: &Table, column: usize, overrides: bool) -> Checked<()> {
     let name = &table.columns[column].name;
+    if table.columns[column].generation.is_some() {
+        return Err(fail(sqlstate::GENERATED_ALWAYS, format!("column \"{name}\" can only be set to DEFAULT"))
+            .with_detail(format!("Column \"{name}\" is a generated column.")));
+    }
     if table.columns[column].identity == Some(Identity::Always) && !overrides {
         return Err(fail(sqlstate::GENERATED_ALWAYS, format!("column \"{name}\" can only be set to DEFAULT"))
             .with_detail(format!("Column \"{name}\" is an identity column defined as GENERATED ALWAYS."))

@@ -152,7 +152,10 @@ fn pass_of(alteration: &Alteration) -> u8 {
     match alteration {
         Alteration::DropConstraint { .. } | Alteration::DropColumn { .. } => 0,
         Alteration::Column(_, change) => match change {
-            ColumnChange::DropNotNull | ColumnChange::SetDefault(None) | ColumnChange::DropIdentity { .. } => 0,
+            ColumnChange::DropNotNull
+            | ColumnChange::SetDefault(None)
+            | ColumnChange::DropIdentity { .. }
+            | ColumnChange::DropExpression { .. } => 0,
             ColumnChange::SetType { .. } => 1,
             _ => 3,
         },

@@ -12,7 +12,7 @@ use super::ownership::{Ownership, arrange_key, is_string, require_no_older_ids};
 use super::proof::{self, Rule};
 use super::table::{add_column, check_column_type, is_null};
 use super::texts::{self, Holder, Watch};
-use super::{Statement, alter, excuse, foreign_key, index, index_form, rewrite, sequence};
+use super::{Statement, alter, excuse, foreign_key, generated, index, index_form, rewrite, sequence};
 use crate::catalog::{Catalog, Check, Table, TableColumn, quoted, resolve_type};
 use crate::compile::{
     Setting, check_table, compile_check_when_absent, compile_steady_default, identity_sequence, meaning,
@@ -45,6 +45,10 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     table.stored.push(added);
     if let Some(source) = table.columns[added].default.as_ref().filter(|_| written.generator.is_none()) {
         table.columns[added].default = Some(texts::pin_to_table(source, &Setting::Value, &table, catalog)?);
+    }
+    if let Some(source) = &written.generation {
+        generated::define(&mut table, &[(added, source)], catalog)?;
+        return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
     }
     check_table(&Arc::new(table.clone()), catalog.access)?;
     let Some((default, unit)) = compile_steady_default(&table, added, catalog.access)? else {
@@ -80,6 +84,16 @@ fn no_room_for_default(table: &Table) -> SqlError {
 
 /// Its indexes, constraints and sequence go with it.
 pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    for reader in generated::readers(&table, at) {
+        let line = format!("column {reader} of table {}", table.name);
+        if !cascade {
+            return Err(dependents::objects_depend(&[line]).into());
+        }
+        let fields = fail(sqlstate::SUCCESSFUL_COMPLETION, format!("drop cascades to {line}"));
+        statement.notices.push(crate::Notice { severity: crate::Severity::Notice, fields });
+        drop(table.clone(), find(&table, &reader)?, cascade, statement, catalog)?;
+        table = catalog.table_to_change(&table.name)?;
+    }
     let (name, views) = (table.name.clone(), Watch::of_views(&table.name, catalog)?);
     if at < table.older_columns {
         let what = format!("column {} of {name}", table.columns[at].name);
@@ -115,7 +129,7 @@ pub fn change(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
-    let TableColumn { name, not_null, default, identity, .. } = table.columns[at].clone();
+    let TableColumn { name, not_null, default, identity, generation, .. } = table.columns[at].clone();
     let table_name = table.name.clone();
     let about = |problem: &str| format!("column \"{name}\" of relation \"{table_name}\" {problem}");
     let wrong_state = |problem| fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, about(problem));
@@ -124,6 +138,20 @@ pub fn change(
         ColumnChange::SetDefault(_) | ColumnChange::DropNotNull if identity.is_some() => {
             return Err(syntax_error(about("is an identity column")).into());
         }
+        ColumnChange::SetDefault(_) if generation.is_some() => {
+            return Err(syntax_error(about("is a generated column")).into());
+        }
+        ColumnChange::SetExpression(source) if catalog.is_restoring && default.is_none() => {
+            generated::define(&mut table, &[(at, source)], catalog)?;
+            generated::require_given_owner(&table, table.key[0])?;
+        }
+        ColumnChange::SetExpression(_) => {
+            return Err(unsupported("SET EXPRESSION", "Drop the column, and add it again.").into());
+        }
+        ColumnChange::DropExpression { if_exists } if generation.is_none() => {
+            excuse(*if_exists, wrong_state("is not a stored generated column"), statement.notices)?;
+        }
+        ColumnChange::DropExpression { .. } => table.columns[at].generation = None,
         ColumnChange::SetDefault(default) => {
             let source = default.as_ref().filter(|source| !is_null(source));
             table.columns[at].default =
@@ -142,7 +170,7 @@ pub fn change(
         ColumnChange::AddIdentity(_) if !not_null => {
             return Err(wrong_state("must be declared NOT NULL before identity can be added").into());
         }
-        ColumnChange::AddIdentity(_) if default.is_some() => {
+        ColumnChange::AddIdentity(_) if default.is_some() || generation.is_some() => {
             return Err(wrong_state("already has a default value or an identity").into());
         }
         ColumnChange::AddIdentity(generator) => sequence::attach(&mut table, at, generator, catalog)?,
@@ -213,6 +241,10 @@ fn set_type(
     let (old, (of, modifier)) = (table.clone(), resolve_type(written)?);
     let before = &old.columns[at];
     check_column_type(&before.name, of)?;
+    if let Some(reader) = generated::readers(&old, at).first() {
+        let hint = format!("Drop column {reader} first, and add it again afterwards.");
+        return Err(unsupported("altering the type of a column that a generated column reads", &hint).into());
+    }
     let is_indexed = old.key.contains(&at) || old.indexes.iter().any(|index| index.columns.contains(&at));
     if is_indexed && !of.is_indexable() || at == old.key[0] && !is_string(of) {
         return Err(unsupported(format!("type {of} for this key or indexed column"), "Use text.").into());
@@ -252,6 +284,9 @@ fn set_type(
     index_form::follow_type(&old, &mut table, at, catalog)?;
     let views = Watch::of_views(&old.name, catalog)?;
     let is_plain = using.map_or(Ok(true), |using| is_plain_cast(using, &before.name, (of, modifier)))?;
+    if !is_plain && before.generation.is_some() {
+        return Err(unsupported("USING for a generated column", "Leave it out.").into());
+    }
     if !is_plain && old.has_owner_outside_key() && old.key_columns().contains(&at) {
         require_no_older_ids(&old, "computing new ids for the rows", catalog)?;
     }

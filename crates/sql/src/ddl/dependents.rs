@@ -91,9 +91,10 @@ impl Removal {
             let (names, bindings): (Vec<_>, Vec<_>) = std::mem::take(&mut dropped).into_iter().unzip();
             for (holder, meaning) in Watch::of_names(&Vec::from_iter(names.iter().map(String::as_str)), catalog)?.0 {
                 let goes_anyway = match &holder {
-                    Holder::Default { table, .. } | Holder::Check { table, .. } | Holder::Index { table, .. } => {
-                        is_dropped(table)
-                    }
+                    Holder::Default { table, .. }
+                    | Holder::Check { table, .. }
+                    | Holder::Index { table, .. }
+                    | Holder::Generation { table, .. } => is_dropped(table),
                     Holder::Argument(function, _) => self.functions.contains(function),
                     Holder::View(name) => self.views.contains(name),
                 };
@@ -103,7 +104,7 @@ impl Removal {
                 }
                 match &holder {
                     Holder::Default { table, at, .. } => require_dispensable(&*catalog.named_table(table)?, *at)?,
-                    Holder::Check { .. } | Holder::Index { .. } => {}
+                    Holder::Check { .. } | Holder::Index { .. } | Holder::Generation { .. } => {}
                     Holder::Argument(function, _) => {
                         self.functions.push(function.clone());
                         dropped.push((function.name.clone(), Binding::Function(function.clone())));
@@ -211,6 +212,9 @@ impl Dependent {
                 Some(_) => index::drop(catalog.table_to_change(table)?, name, catalog),
                 None => Ok(()),
             },
+            Self::Text(holder @ Holder::Generation { .. }) => {
+                Err(unsupported(format!("CASCADE to the generated {holder}"), "Drop that column first.").into())
+            }
             Self::Text(Holder::View(name)) => Ok(catalog.remove_view(name)?),
             Self::ForeignKey { table, name } => foreign_key::remove(table, name, catalog),
             Self::Function(_) | Self::Text(Holder::Argument(..)) => Ok(()),

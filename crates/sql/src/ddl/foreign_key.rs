@@ -44,6 +44,7 @@ pub fn add(
         set_on_delete: set_on_delete(written)?,
         has_all_crossings: None,
     };
+    super::generated::require_unset_by(&key, &child)?;
     admit_copies(&mut key, &child, &parent, catalog.access.placement());
     // No copy vouches for rows that nobody checks. A backup lists the crossings of its keys, unless both tables have a home.
     let have_homes = child.home.is_some() && parent.home.is_some();

@@ -9,6 +9,7 @@ mod comment;
 mod dependents;
 mod foreign_key;
 mod function;
+mod generated;
 mod grant;
 mod index;
 mod index_form;

@@ -68,7 +68,11 @@ impl Ownership {
         let text_names_owner =
             text_names_owner.unwrap_or(primary_key.len() > 1 || catalog.access.format() < Format::TWELVE);
         let is_listed = placement.lists_owners_of(&table.name);
-        match primary_key.first().map(|&first| (first, table.columns[first].of)) {
+        match primary_key
+            .first()
+            .filter(|&&first| is_listed || table.columns[first].generation.is_none())
+            .map(|&first| (first, table.columns[first].of))
+        {
             Some((first, of)) if is_listed && is_string(of) || text_names_owner && of == Type::Text => {
                 Self::Column(first)
             }
@@ -126,6 +130,7 @@ pub fn arrange_key(
             owner
         }
         Ownership::Column(owner) => {
+            super::generated::require_given_owner(table, owner)?;
             if !declared.contains(&owner) {
                 require_generated_id(table, &declared, owner, catalog)?;
                 table.columns[owner].default.get_or_insert_with(|| LOCAL_SITE.to_owned());

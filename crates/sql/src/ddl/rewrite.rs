@@ -16,7 +16,7 @@ use crate::{Notice, Severity};
 const SOURCE: &str = "tidemark.source";
 
 /// Replaces the rows of `old` by rows of `new`, which is the same table under another definition. Each column keeps its
-/// values, unless `computed` has an expression for it. One that is new gets its default.
+/// values, unless `computed` has an expression for it. One that is new gets its default, and a generated one is computed.
 pub fn rewrite(
     old: &Table,
     mut new: Table,
@@ -27,7 +27,8 @@ pub fn rewrite(
 ) -> Result {
     let is_kept =
         |&at: &usize| at < old.columns.len() && old.is_in_use(at) && new.is_in_use(at) && !new.is_home_column(at);
-    let columns: Vec<_> = (0..new.columns.len()).filter(is_kept).collect();
+    let columns: Vec<_> =
+        (0..new.columns.len()).filter(is_kept).filter(|&at| new.columns[at].generation.is_none()).collect();
     let value = |&at: &usize| match computed.iter().find(|(column, _)| *column == at) {
         Some((_, expression)) => format!("({expression})"),
         None => quoted(&old.columns[at].name),

@@ -6,7 +6,7 @@ use tidemark_base::TableId;
 use tidemark_value::Type;
 
 use super::ownership::{Ownership, arrange_key};
-use super::{Statement, foreign_key, index, index_form, made_up_name, sequence, texts};
+use super::{Statement, foreign_key, generated, index, index_form, made_up_name, sequence, texts};
 use crate::catalog::{Catalog, Check, SYSTEM_COLUMNS, Table, TableColumn, VERSION, own_name, resolve_type};
 use crate::compile::{Setting, check_table};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
@@ -24,6 +24,8 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
         let Some(source) = &table.columns[at].default else { continue };
         table.columns[at].default = Some(texts::pin_new(source, &Setting::Value, &table, catalog)?);
     }
+    let generations = written.columns.iter().enumerate().filter_map(|(at, it)| Some((at, it.generation.as_deref()?)));
+    generated::define(&mut table, &Vec::from_iter(generations), catalog)?;
     let primary_key = match &written.constraints.primary_keys[..] {
         [] => None,
         [only] => Some(primary_key(&table, only, catalog)?),

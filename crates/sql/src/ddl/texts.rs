@@ -26,6 +26,12 @@ pub enum Holder {
         at: usize,
         column: String,
     },
+    /// The same for a generated column.
+    Generation {
+        table: String,
+        at: usize,
+        column: String,
+    },
     Check {
         table: String,
         name: String,
@@ -170,7 +176,7 @@ impl Watch {
             }
             let checks = table.checks.iter().filter(|check| mentions.are_in(&check.source));
             holders.extend(checks.map(|check| Holder::Check { table: table.name.clone(), name: check.name.clone() }));
-            holders.extend(index_texts(&table, |source| mentions.are_in(source)));
+            holders.extend(row_texts(&table, |source| mentions.are_in(source)));
         }
         for function in catalog.all_functions()? {
             for (at, argument) in function.arguments.iter().enumerate() {
@@ -193,7 +199,7 @@ impl Watch {
         let checks =
             table.checks.iter().map(|check| Holder::Check { table: table.name.clone(), name: check.name.clone() });
         Self::of(
-            checks.chain(index_texts(table, |_| true)).chain(views(&[&table.name], |_| false, catalog)?).collect(),
+            checks.chain(row_texts(table, |_| true)).chain(views(&[&table.name], |_| false, catalog)?).collect(),
             catalog,
         )
     }
@@ -226,6 +232,7 @@ impl Watch {
             if let Holder::Default { table: name, .. }
             | Holder::Check { table: name, .. }
             | Holder::Index { table: name, .. }
+            | Holder::Generation { table: name, .. }
             | Holder::View(name) = holder
                 && name == old
             {
@@ -306,6 +313,10 @@ impl Holder {
                 let check = table.checks.iter().find(|check| check.name == *name)?;
                 Some(text(&check.source, Setting::Row(table.clone()), &table.search_path))
             }),
+            Self::Generation { table, at, .. } => catalog.table(table)?.and_then(|table| {
+                let source = &table.columns[*at].generation.as_ref()?.source;
+                Some(text(source, Setting::Row(table.clone()), &Some(IndexForm::SEARCH_PATH.to_owned())))
+            }),
             Self::Index { table, name, at } => catalog.table(table)?.and_then(|table| {
                 let source = table.indexes.iter().find(|index| index.name == *name)?.texts().nth(*at)?;
                 Some(text(source, Setting::Row(table.clone()), &Some(IndexForm::SEARCH_PATH.to_owned())))
@@ -325,6 +336,9 @@ impl Holder {
             Self::Default { table, at, .. } => catalog.change_table(table, |it| it.columns[*at].default = Some(source)),
             Self::Check { table, name } => catalog.change_table(table, |table| {
                 table.checks.iter_mut().filter(|it| it.name == *name).for_each(|it| it.source.clone_from(&source));
+            }),
+            Self::Generation { table, at, .. } => catalog.change_table(table, |table| {
+                table.columns[*at].generation.as_mut().expect("its text was just read").source = source;
             }),
             Self::Index { table, name, at } => catalog.change_table(table, |table| {
                 let form = table.indexes.iter_mut().filter(|it| it.name == *name).find_map(|it| it.form.as_mut());
@@ -348,6 +362,7 @@ impl fmt::Display for Holder {
                 write!(formatter, "default value for column {column} of table {table}")
             }
             Self::Check { table, name } => write!(formatter, "constraint {name} on table {table}"),
+            Self::Generation { table, column, .. } => write!(formatter, "column {column} of table {table}"),
             Self::Index { name, .. } => write!(formatter, "index {name}"),
             Self::Argument(function, _) => write!(formatter, "function {function}"),
             Self::View(name) => write!(formatter, "view {name}"),
@@ -379,8 +394,14 @@ pub fn keeps_conversions(before: &Meaning, after: &Meaning) -> bool {
     calls(before) == calls(after) && conversions(before).into_iter().all(|earlier| later.any(|it| it == earlier))
 }
 
-fn index_texts(table: &Table, is_wanted: impl Fn(&str) -> bool) -> Vec<Holder> {
-    let mut holders = Vec::new();
+/// Those of its generated columns and its indexes.
+fn row_texts(table: &Table, is_wanted: impl Fn(&str) -> bool) -> Vec<Holder> {
+    let holder = |(at, _): (usize, _)| Holder::Generation {
+        table: table.name.clone(),
+        at,
+        column: table.columns[at].name.clone(),
+    };
+    let mut holders = Vec::from_iter(table.generations().filter(|(_, it)| is_wanted(&it.source)).map(holder));
     for index in table.indexes.iter().filter(|index| index.is_in_force()) {
         let wanted = index.texts().enumerate().filter(|(_, source)| is_wanted(source));
         holders.extend(wanted.map(|(at, _)| Holder::Index { table: table.name.clone(), name: index.name.clone(), at }));

@@ -133,6 +133,8 @@ impl TableParts {
             parts.push(format!("{name} {}{}", modifier.describe(of), if column.not_null { " NOT NULL" } else { "" }));
             alterations
                 .extend(column.default.as_ref().map(|source| format!("ALTER COLUMN {name} SET DEFAULT {source}")));
+            alterations
+                .extend(column.generation.iter().map(|it| format!("ALTER COLUMN {name} SET EXPRESSION AS ({it})")));
             column_types.push(of);
         }
         let label = |name: &str| format!("CONSTRAINT {} ", quoted(name));
@@ -303,6 +305,8 @@ fn create_table(table: &Table) -> String {
         let not_null = if column.not_null { " NOT NULL" } else { "" };
         let default = column.default.as_ref().filter(|_| column.identity.is_none());
         let default = default.map_or(String::new(), |source| format!(" DEFAULT {}", column_default(source)));
+        let default =
+            column.generation.as_ref().map_or(default, |it| format!(" GENERATED ALWAYS AS ({}) STORED", it.source));
         format!("{} {}{not_null}{default}", quoted(&column.name), column.modifier.describe(column.of))
     };
     let mut parts: Vec<_> = table.visible_columns().map(|(_, one)| column(one)).collect();

@@ -13,6 +13,8 @@ pub struct Write {
     pub kind: WriteKind,
     /// In the order of the table's, and then of its rules on trial.
     pub checks: Vec<Expr>,
+    /// The generated columns that it may compute.
+    pub generations: Vec<(usize, Expr)>,
     pub references: Option<Box<References>>,
     pub returning: Vec<Expr>,
     pub memos: Vec<Slot>,
@@ -57,6 +59,8 @@ pub struct Insert {
     pub defaults: Vec<(usize, Expr)>,
     /// The columns that a `COPY` leaves out, and that have a value [for older rows](crate::catalog::Table::absent).
     pub absent: Vec<usize>,
+    /// The generated columns that a `COPY` gives, as only a restore may.
+    pub saved: Vec<usize>,
     /// Whether the table has row ids, and the statement gives none.
     pub draws_row_ids: bool,
     pub conflict: Conflict,

@@ -51,6 +51,16 @@ impl Machine<'_> {
         if table.rules_on_trial.is_empty() { Ok(()) } else { self.try_rules(write) }
     }
 
+    /// Computes those generated columns that are `wanted`.
+    #[inline(never)]
+    pub fn compute_generated(&mut self, write: &Write, wanted: impl Fn(usize) -> bool) -> Result {
+        for (column, expr) in write.generations.iter().filter(|(column, _)| wanted(*column)) {
+            let value = self.value(expr)?;
+            self.set(write.row + column, value);
+        }
+        Ok(())
+    }
+
     #[cold]
     pub fn duplicate(&self, write: &Write, constraint: &str, columns: &[usize]) -> Error {
         self.duplicate_of(write, constraint, &write.table.describe_values(columns, self.row(write)))

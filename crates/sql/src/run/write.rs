@@ -240,6 +240,12 @@ impl<'run> Machine<'run> {
         if !self.is_name_in_share(write.row, self.slot(write.row + write.table.key[0]).as_str()) {
             return Ok(0);
         }
+        if !write.generations.is_empty() {
+            if let Some(&given) = insert.saved.first().filter(|_| !self.is_restoring()) {
+                return Err(crate::compile::not_for_copy(&write.table.columns[given].name).into());
+            }
+            self.compute_generated(write, |column| !insert.saved.contains(&column))?;
+        }
         self.check(write)?;
         let mut key = self.encode_key(write)?;
         if insert.draws_row_ids && self.follow_later_key(write, &key, None)? {
@@ -377,6 +383,9 @@ impl<'run> Machine<'run> {
         let old_row = needs_old_row.then(|| self.row(write).to_vec());
         for ((column, _), value) in change.assignments.iter().zip(&mut values) {
             self.set(write.row + column, std::mem::take(value));
+        }
+        if !write.generations.is_empty() {
+            self.compute_generated(write, |column| change.assignments.iter().any(|(assigned, _)| *assigned == column))?;
         }
         self.check(write)?;
         let mut key = if change.moves { self.encode_key(write)? } else { Bytes::copy_from_slice(old_key) };

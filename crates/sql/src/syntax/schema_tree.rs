@@ -166,13 +166,23 @@ pub enum Alteration {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ColumnChange {
-    SetType { to: TypeName, using: Option<String> },
+    SetType {
+        to: TypeName,
+        using: Option<String>,
+    },
     SetDefault(Option<String>),
     SetNotNull,
     DropNotNull,
     AddIdentity(Box<Generator>),
     SetIdentity(Box<Generator>),
-    DropIdentity { if_exists: bool },
+    DropIdentity {
+        if_exists: bool,
+    },
+    /// Only for a restore. The rows stay as they are.
+    SetExpression(String),
+    DropExpression {
+        if_exists: bool,
+    },
 }
 
 /// The objects that share one set of names.
@@ -280,6 +290,8 @@ pub struct ColumnDefinition {
     pub not_null: bool,
     pub default: Option<String>,
     pub generator: Option<Generator>,
+    /// The expression of a generated column.
+    pub generation: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

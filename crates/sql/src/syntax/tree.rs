@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use super::schema_tree::Schema;
 
+/// The alias of the table in the query that `COPY table TO` becomes. It has no generated columns to give.
+pub const COPIED: &str = "tidemark.copied";
+
 #[derive(Clone, Debug, PartialEq)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each statement, and it is not kept")]
 pub enum Statement {

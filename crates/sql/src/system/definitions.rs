@@ -108,8 +108,12 @@ pub fn index_column(relation: &Relation, index: &Index, at: usize, is_pretty: bo
 
 /// What `pg_index.indexprs` has.
 pub fn index_expressions(index: &Index) -> Option<String> {
-    let shown = |source: &String| if is_call(source) { source.clone() } else { expression(source, false) };
-    (!index.expressions.is_empty()).then(|| Vec::from_iter(index.expressions.iter().map(shown)).join(", "))
+    (!index.expressions.is_empty()).then(|| Vec::from_iter(index.expressions.iter().map(|it| shown(it))).join(", "))
+}
+
+/// An expression that gives a stored value.
+pub fn shown(source: &str) -> String {
+    if is_call(source) { source.to_owned() } else { expression(source, false) }
 }
 
 fn included<'index>(relation: &'index Relation, index: &Index) -> impl Iterator<Item = &'index str> {

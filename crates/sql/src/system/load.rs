@@ -187,7 +187,9 @@ impl<'tables> Loader<'tables> {
         let source = column.default.as_ref().filter(|_| column.identity.is_none());
         let default =
             source.map(|source| self.drawing_default(source).unwrap_or_else(|| default_text(source, column.of)));
+        let default = default.or_else(|| column.generation.as_ref().map(|it| super::definitions::shown(&it.source)));
         Attribute {
+            is_generated: column.generation.is_some(),
             not_null: column.not_null,
             default: default.map(|text| (self.new_oid(&format!("default {} {number}", table_oid(table))), text)),
             identity: column.identity.map(|identity| if identity == Identity::Always { 'a' } else { 'd' }),

@@ -94,6 +94,8 @@ pub struct Attribute {
     pub default: Option<(u32, String)>,
     /// `a` for GENERATED ALWAYS AS IDENTITY, and `d` for BY DEFAULT.
     pub identity: Option<char>,
+    /// Its `default` is then its expression.
+    pub is_generated: bool,
 }
 
 #[derive(Clone)]
@@ -265,7 +267,16 @@ impl Relation {
 
 impl Attribute {
     pub fn new(name: &str, number: i32, of: Type, modifier: Modifier) -> Self {
-        Self { name: name.into(), number, of, modifier, not_null: false, default: None, identity: None }
+        Self {
+            name: name.into(),
+            number,
+            of,
+            modifier,
+            not_null: false,
+            default: None,
+            identity: None,
+            is_generated: false,
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Partial, expression and covering indexes give PostgreSQL's rows and errors, under every plan and while they are built.
+//! Partial, expression and covering indexes, and a generated column, give PostgreSQL's rows and errors, under every plan and while they are built.
 //!
 //! Conditions are made of the indexes' own predicates, a little changed, so that many only just imply one, or only just do not.
 //! `TABLES` and `SEED` in the environment give a longer run, or another.
@@ -13,7 +13,9 @@ use crate::scripts::Server;
 const STATEMENTS: usize = 120;
 const HALF: &str =
     "CREATE FUNCTION half(x bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN x / 2; END'";
-const NUMBERS: [&str; 9] = ["half(id % 9)", "a", "a", "b", "b", "a + b", "coalesce(a, 2)", "nullif(b, 1)", "length(s)"];
+const NUMBERS: [&str; 10] =
+    ["half(id % 9)", "g", "a", "a", "b", "b", "a + b", "coalesce(a, 2)", "nullif(b, 1)", "length(s)"];
+const GIVEN: &str = "port, id, a, b, f, s, n";
 const TEXTS: [&str; 3] = ["s", "lower(s)", "s || 'x'"];
 const OPERATORS: [&str; 6] = ["=", "<>", "<", "<=", ">", ">="];
 /// A row that breaks two indexes may be told of either.
@@ -40,7 +42,8 @@ fn random_indexes_agree_with_postgres() {
         (trial.database, trial.indexes) = (Database::new(HALF), vec![]);
         trial.postgres.batch_execute("DROP TABLE IF EXISTS t").unwrap();
         trial.change(&format!(
-            "CREATE TABLE t (port text, id int, a int, b int, f bool, s text, n numeric, PRIMARY KEY ({key}))"
+            "CREATE TABLE t (port text, id int, a int, b int, f bool, s text, n numeric,
+                g int GENERATED ALWAYS AS (ascii(s) % 3 + id % 2) STORED, PRIMARY KEY ({key}))"
         ));
         trial.change(&format!(
             "INSERT INTO t SELECT (ARRAY['SGSIN', 'AE1'])[i % 2 + 1], i, nullif(i % 7, 6), nullif(i % 5, 4), nullif(i % 3, 2) > 0,
@@ -152,7 +155,10 @@ impl Trial {
         let set = self.random.of(&["a = b, b = a", "f = NOT f", "s = upper(s)", "a = NULL", "b = 2", "a = 5", "n = 1"]);
         let statement = match self.random.below(6) {
             0..=2 => {
-                format!("INSERT INTO t VALUES ('{port}', {id}, {}, 1.0) {conflict} RETURNING *", values.join(", "))
+                format!(
+                    "INSERT INTO t ({GIVEN}) VALUES ('{port}', {id}, {}, 1.0) {conflict} RETURNING *",
+                    values.join(", ")
+                )
             }
             3 => format!("UPDATE t SET {set}, port = '{port}', id = {} WHERE id = {id} AND port = 'AE1'", id + 1),
             4 => format!(
@@ -220,7 +226,9 @@ impl Trial {
     /// PostgreSQL's indexes must take them all.
     fn copy_rows_to_postgres(&mut self) {
         let rows = self.database.answer("SELECT coalesce(json_agg(t), '[]') FROM t");
-        let copy = format!("DELETE FROM t; INSERT INTO t SELECT * FROM json_populate_recordset(NULL::t, '{rows}')");
+        let copy = format!(
+            "DELETE FROM t; INSERT INTO t ({GIVEN}) SELECT {GIVEN} FROM json_populate_recordset(NULL::t, '{rows}')"
+        );
         self.postgres.batch_execute(&copy).unwrap();
     }
 

@@ -70,6 +70,8 @@ impl Lowering<'_> {
             (AlterTableType::AtColumnDefault, _) => {
                 ColumnChange::SetDefault(def.as_deref().map(|default| source(default, "default")).transpose()?)
             }
+            (AlterTableType::AtSetExpression, Some(_)) => ColumnChange::SetExpression(source(required(def)?, "(")?),
+            (AlterTableType::AtDropExpression, _) => ColumnChange::DropExpression { if_exists },
             (AlterTableType::AtSetNotNull, _) => ColumnChange::SetNotNull,
             (AlterTableType::AtDropNotNull, _) => ColumnChange::DropNotNull,
             (AlterTableType::AtAddIdentity, Some(NodeEnum::Constraint(identity))) => {

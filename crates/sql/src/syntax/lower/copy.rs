@@ -7,7 +7,7 @@ use super::names::{identifiers, table_name};
 use super::{Lowering, each, inner, refuse, refused, required};
 use crate::command::{Command, CopyFormat, CopyOptions};
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
-use crate::syntax::tree::{Insert, InsertRows, Target};
+use crate::syntax::tree::{COPIED, Insert, InsertRows, Target};
 
 impl Lowering<'_> {
     pub fn copy(self, written: &pg::CopyStmt) -> Checked<Command> {
@@ -33,7 +33,7 @@ impl Lowering<'_> {
                 options,
             });
         }
-        let query = format!("SELECT {} FROM {table}", if columns.is_empty() { "*" } else { &columns });
+        let query = format!("SELECT {} FROM {table} AS \"{COPIED}\"", if columns.is_empty() { "*" } else { &columns });
         Ok(Command::CopyOut { query, options })
     }
 

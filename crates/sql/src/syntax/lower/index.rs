@@ -58,6 +58,8 @@ impl Lowering<'_> {
             ([(start, _), ..], Some((last, _))) => &self.text[*start..=*last],
             (_, _) => pieces.first().map_or("", |(_, word)| word),
         };
+        // In PostgreSQL 15 it is a column.
+        refuse(&[(source.eq_ignore_ascii_case("system_user"), "this name without quotes")], "Write \"system_user\".")?;
         Ok(IndexElement::Expression(source.to_owned()))
     }
 

@@ -103,16 +103,22 @@ impl Lowering<'_> {
         let serial = serial_type(&type_name.name).filter(|_| !type_name.array);
         type_name.name = serial.map_or(type_name.name, str::to_owned);
         let generator = serial.map(|_| Generator::default());
-        let mut column =
-            ColumnDefinition { name: colname.clone(), type_name, not_null: false, default: None, generator };
+        let mut column = ColumnDefinition {
+            name: colname.clone(),
+            type_name,
+            not_null: false,
+            default: None,
+            generator,
+            generation: None,
+        };
         let constraints = each!(constraints, Constraint).collect::<Checked<Vec<_>>>()?;
         let mut nullable = false;
         for (index, constraint) in constraints.iter().enumerate() {
             match constraint.contype() {
                 ConstrType::ConstrNull => nullable = true,
                 ConstrType::ConstrNotnull if !constraint.is_no_inherit => column.not_null = true,
-                ConstrType::ConstrDefault | ConstrType::ConstrIdentity
-                    if column.default.is_some() || column.generator.is_some() =>
+                ConstrType::ConstrDefault | ConstrType::ConstrIdentity | ConstrType::ConstrGenerated
+                    if column.default.is_some() || column.generator.is_some() || column.generation.is_some() =>
                 {
                     return Err(syntax_error(format!("multiple default values specified for column \"{colname}\"")));
                 }
@@ -122,6 +128,11 @@ impl Lowering<'_> {
                     column.default = Some(self.source_after(required(&constraint.raw_expr)?, within, &["default"])?);
                 }
                 ConstrType::ConstrIdentity => column.generator = Some(self.identity(constraint)?),
+                ConstrType::ConstrGenerated => {
+                    refuse(&[(constraint.generated_kind != "s", "a virtual generated column")], "Add STORED.")?;
+                    let within = self.rest_from(constraint.location);
+                    column.generation = Some(self.source_after(required(&constraint.raw_expr)?, within, &["("])?);
+                }
                 // These only spell out the default.
                 ConstrType::ConstrAttrNotDeferrable | ConstrType::ConstrAttrImmediate => {}
                 attribute @ (ConstrType::ConstrAttrDeferrable | ConstrType::ConstrAttrDeferred) => {
@@ -238,7 +249,6 @@ fn check_size(table: &CreateTable) -> Checked<()> {
 
 fn constraint_words(kind: ConstrType) -> &'static str {
     match kind {
-        ConstrType::ConstrGenerated => "a generated column",
         ConstrType::ConstrExclusion => "EXCLUDE",
         _ => "this form of constraint",
     }

@@ -142,8 +142,11 @@ fn columns(objects: &Objects, rows: &mut Rows) {
     let owned = objects.sequences().filter(|(_, it)| it.is_identity).filter_map(|(_, it)| Some((it.owner?, it)));
     let owned: std::collections::HashMap<_, _> = owned.collect();
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
+        let text = column.default.as_ref().map(|(_, text)| text.as_str());
         row!(rows, column_name: &column.name, ordinal_position: column.number, is_nullable: yes(!column.not_null),
-            column_default: column.default.as_ref().map(|(_, text)| text.as_str()), data_type: data_type(column.of),
+            column_default: text.filter(|_| !column.is_generated), data_type: data_type(column.of),
+            generation_expression: text.filter(|_| column.is_generated),
+            is_generated: if column.is_generated { "ALWAYS" } else { "NEVER" },
             udt_name: catalog_name(column.of), dtd_identifier: column.number.to_string(),
             is_identity: yes(column.identity.is_some()), is_updatable: yes(is_writable(table)),
             identity_generation: column.identity.map(|letter| if letter == 'a' { "ALWAYS" } else { "BY DEFAULT" }));

@@ -191,6 +191,7 @@ fn attributes(objects: &Objects, rows: &mut Rows) {
             atttypmod: column.modifier.typmod(), attbyval: is_by_value, attalign: alignment, attstorage: strategy,
             attnotnull: column.not_null, atthasdef: column.default.is_some(), attcollation: collation(column.of));
         rows.amend(column.identity.map(|letter| ("attidentity", letter.into())));
+        rows.amend(column.is_generated.then(|| ("attgenerated", 's'.into())));
     }
 }
 

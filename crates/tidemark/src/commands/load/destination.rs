@@ -56,6 +56,7 @@ impl Destination {
     ) -> anyhow::Result<Target> {
         let query = format!(
             "SELECT attname, atttypid, attnotnull FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped \
+             AND attgenerated = '' \
              ORDER BY attnum",
             literal(table)
         );
