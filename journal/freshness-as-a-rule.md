@@ -58,6 +58,19 @@ Which summaries to cover moved to the chooser (`steadiness.rs`), which already h
 Format 11 has no cover in its log. There a site covers only the late lane's summaries, which any next leader knows, and `late_tables` still waives freshness, as older nodes take it to.
 Vouches have no date there, so `"carry"` keeps its old gap until `tidemark upgrade`.
 
+## Lags
+
+`lag_ms` and a `max_lag` above 0 went by the reader's time, which trails a fast writer's by as much as that writer's link takes. A ping that echoes one of the reader's bounds that lead.
+
+| option | why not, or why |
+| --- | --- |
+| Count from the echoed ping alone | It is never too small. But every lag would grow by a link where the clocks agree, and each `max_lag` under a round trip would wait. |
+| Move the site's time forward by the lead | Behind a link that is slow one way, the two ends would drive each other on for ever. |
+| **The same, less half of the planned round trip** | Zero where clocks and links are as planned. The leader logs it, so every node has it, and it applies only to reads of that writer's rows. |
+
+What is left: a ping that is quicker than half of the round trip, three pings after a jump, and 10 ms of noise. A slow uplink cannot be told from a fast partner, and now overstates the lag.
+So the simulator's check that no lag is overstated leaves out that allowance, which a script checks instead.
+
 ## The model
 
 `crates/model/src/fresh.rs` has one row, two writes, any number of leaders and covers, and one transaction. It has no time but the end of all leases, so every offset between clocks is tried.

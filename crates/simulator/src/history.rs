@@ -63,6 +63,8 @@ pub struct Read {
     pub ended: Duration,
     pub position: Position,
     pub lag: Duration,
+    /// See [`tidemark_core::Answer::time_lead`].
+    pub time_lead: Duration,
     pub went_back: bool,
     /// Whether it was given a view that its node had replaced before it began, as a thread that is held up may have.
     pub used_older_view: bool,

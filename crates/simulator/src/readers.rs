@@ -175,7 +175,7 @@ impl Simulation {
         }
         reader.held += 1;
         if reader.held == reader.statements.len() {
-            let Answer { position, lag, went_back_for, .. } = snapshot.answer(view);
+            let Answer { position, lag, time_lead, went_back_for, .. } = snapshot.answer(view);
             self.coverage.reach(Path::SnapshotAnswered);
             self.record(
                 node,
@@ -184,6 +184,7 @@ impl Simulation {
                     value: reader.answers.concat(),
                     position,
                     lag,
+                    time_lead,
                     went_back_for,
                     copies_read: Default::default(),
                 },
@@ -213,7 +214,7 @@ impl Simulation {
     }
 
     fn record(&mut self, node: NodeId, reader: &Reader, answer: Answer<Transcript>) -> &Read {
-        let Answer { value: transcript, position, lag, went_back_for, .. } = answer;
+        let Answer { value: transcript, position, lag, time_lead, went_back_for, .. } = answer;
         tracing::debug!("R{} at {} reads at {position}, lag {lag:?}: {transcript:?}", reader.id, self.name(node));
         self.note(&position);
         self.coverage.reach(Path::ReadAnswered);
@@ -234,6 +235,7 @@ impl Simulation {
             ended: self.now,
             position,
             lag,
+            time_lead,
             went_back,
             used_older_view: reader.uses_older_view,
             can_write,

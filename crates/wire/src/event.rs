@@ -195,6 +195,9 @@ pub enum Event {
     /// Which writes wait for their holders from now on. From format 12.
     #[n(110)]
     Cover(#[cbor(n(0), with = "adapter")] Arc<Cover>),
+    /// How far that site's time may be ahead of this one's. Reads of its rows add this to their lag. From format 12.
+    #[n(111)]
+    TimeLead(#[n(0)] SiteId, #[n(1)] Duration),
     /// No other site's writers can miss what has been committed up to this tick. It ends the waits that an earlier leader began.
     #[n(70)]
     SpreadThrough(#[n(0)] Tick),

@@ -8,6 +8,7 @@ mod interest;
 mod pings;
 mod proof;
 mod questions;
+mod time_lead;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::StreamKey;
 
 use self::clock_offset::ClockOffset;
+use self::time_lead::TimeLead;
 use super::contacts::interest::Interest;
 use crate::Term;
 use crate::context::Context;
@@ -59,6 +61,7 @@ struct Contact {
     returned_at: Moment,
     round_trip: Option<Duration>,
     clock_offset: ClockOffset,
+    time_lead: TimeLead,
     visible_through: Tick,
     stored_through: Tick,
     straggler: Option<Tick>,
@@ -364,6 +367,11 @@ impl Contacts {
             Some(crate::ClockOffset { site: self.context.name(site).to_owned(), ahead_ms })
         };
         self.sites.iter().filter_map(describe).collect()
+    }
+
+    /// How far the time at `site` may be ahead of this one's, if that differs from what is `logged`.
+    pub fn new_time_lead(&self, site: SiteId, logged: Duration) -> Option<Duration> {
+        self.sites.get(&site)?.time_lead.in_place_of(logged)
     }
 
     pub fn is_active(&self, now: Moment, site: SiteId) -> bool {

@@ -288,6 +288,7 @@ impl Leader {
             self.sender.check_progress(from.site, &reply.progress, &state.outbox);
         }
         let Some(progress) = self.contacts.hear(host.now, host.time, from, ping) else { return Ok(()) };
+        self.log_time_lead(from.site);
         self.hear_placement(host, from.site, &ping.placement);
         self.canvass.hear_known(host.now, from.site, ping, &host.replica.view);
         // An emptied site says why it waits. The progress of its lost stream would only make it stop.
@@ -295,6 +296,15 @@ impl Leader {
             self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
         }
         Ok(())
+    }
+
+    /// Every node that reads `writer`'s rows needs to know it.
+    fn log_time_lead(&mut self, writer: SiteId) {
+        let (inbox, format) = (self.pending.frontier.inbox(writer), self.pending.frontier.changes.course.format);
+        let lead = self.contacts.new_time_lead(writer, inbox.time_lead.unwrap_or_default());
+        if let Some(lead) = lead.filter(|_| inbox.stream_id.is_some() && format >= tidemark_base::Format::TWELVE) {
+            self.pending.record(Event::TimeLead(writer, lead));
+        }
     }
 
     /// Takes in a ping from a `site` that only this node's cluster file has. No site gets past the announcement of its joining until

@@ -22,6 +22,8 @@ pub struct Answer<T> {
     pub position: Position,
     /// How far the view was behind the moment the transaction began.
     pub lag: Duration,
+    /// The part of that which allows for another site's time being ahead.
+    pub time_lead: Duration,
     /// The site whose stalled copy made the position go below the connection's last. The client must be warned.
     pub went_back_for: Option<SiteId>,
     /// Noted only by [`View::read`], and only if the client allows no lag.
@@ -48,6 +50,7 @@ impl View {
             run.copies_read = request.freshness.wants_present().then(CopiesRead::default);
             let result = statements(&mut run);
             limit_pins = run.limit_pins.take();
+            let (asked, request) = (request, request.allowing_for(run.time_lead));
             let has_moved = run.at < at;
             (at, limit) = (run.at, run.limit.or(limit));
             match (result, self.accept(now, request, at, limit)) {
@@ -59,7 +62,10 @@ impl View {
                 _ if let Some(refusal) = run.awaits_feed.take() => return Attempt::Wait(*refusal, None),
                 (Ok(value), Ok(())) => {
                     let copies_read = run.copies_read.take().unwrap_or_default();
-                    return Attempt::Answered(Answer { copies_read, ..self.answer(request, at, limit, value) });
+                    return Attempt::Answered(Answer {
+                        copies_read,
+                        ..self.answer(asked, run.time_lead, (at, limit), value)
+                    });
                 }
             }
         }
@@ -97,9 +103,15 @@ impl View {
         self.time.at(now).since(at.tick) > 2 * self.context.tuning.timeouts.stall
     }
 
-    pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {
+    pub(super) fn answer<T>(
+        &self,
+        request: ReadRequest,
+        time_lead: Duration,
+        (at, limit): (Position, Option<Limit>),
+        value: T,
+    ) -> Answer<T> {
         let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
-        let began = self.time.at(request.began);
-        Answer { value, position: at, lag: began.since(at.tick), went_back_for, copies_read: CopiesRead::default() }
+        let lag = self.time.at(request.allowing_for(time_lead).began).since(at.tick);
+        Answer { value, position: at, lag, time_lead, went_back_for, copies_read: CopiesRead::default() }
     }
 }

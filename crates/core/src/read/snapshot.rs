@@ -3,6 +3,7 @@
 //! Nothing here commits a write: at COMMIT the statements go to the leader and run again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Access, Moment, Placement, Plan, Position, SiteId, Stop, Workload};
@@ -24,6 +25,8 @@ pub struct Snapshot {
     seen: Vec<(Bytes, Position)>,
     copies_read: CopiesRead,
     may_miss_commit: bool,
+    /// See [`Run::time_lead`]. It outlasts a replay.
+    time_lead: Duration,
     hold_until: Moment,
     /// When its latest statement came.
     asked_at: Moment,
@@ -82,6 +85,7 @@ impl Snapshot {
             seen: Vec::new(),
             copies_read: CopiesRead::default(),
             may_miss_commit: false,
+            time_lead: Duration::ZERO,
             hold_until: Moment::MAX,
             asked_at: request.began,
             exactly: None,
@@ -135,8 +139,11 @@ impl Snapshot {
         if let Some(at) = self.exactly {
             return self.run_exactly_at(at, view, now, budget, statement);
         }
-        let Self { hold_until, asked_at, .. } = *self;
-        let before = std::mem::replace(self, Self { hold_until, asked_at, ..Self::new(self.request, self.can_write) });
+        let Self { hold_until, asked_at, time_lead, .. } = *self;
+        let before = std::mem::replace(
+            self,
+            Self { hold_until, asked_at, time_lead, ..Self::new(self.request, self.can_write) },
+        );
         let at = before.anchor.position.unwrap_or(view.position());
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let Some(pin) = view.readers.pin(at) else {
@@ -161,7 +168,8 @@ impl Snapshot {
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
         let pin = run.pin.or_else(|| view.readers.pin(run.at));
-        let request = self.request;
+        self.time_lead = time_lead.max(run.time_lead);
+        let request = self.request.allowing_for(self.time_lead);
         let accepted = view.accept(now, request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
         let would_change = run.at < before.anchor.newest_answered || accepted.is_err();
@@ -252,7 +260,12 @@ impl Snapshot {
 
     /// Where the statements so far stand, if they are to commit as a read-only transaction.
     pub fn answer(&self, view: &View) -> Answer<()> {
-        view.answer(self.request, self.anchor.position.unwrap_or(view.position()), self.anchor.limit, ())
+        view.answer(
+            self.request,
+            self.time_lead,
+            (self.anchor.position.unwrap_or(view.position()), self.anchor.limit),
+            (),
+        )
     }
 
     /// The keys of users' rows that were read with [`Access::get`] or found by a scan, up to a few hundred, with the

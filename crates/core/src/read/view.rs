@@ -190,8 +190,19 @@ impl View {
         while let Some(limit) = self.frontier.limit(placement, holding, whole, complete_through) {
             complete_through = self.retention.readable_at_or_before(limit.through).unwrap_or(limit.through);
         }
-        let lag_ms = self.time.at(now).since(complete_through.tick).as_micros().div_ceil(1000) as u64;
+        let lag_ms =
+            self.time.at(now + self.time_lead(fragment)).since(complete_through.tick).as_micros().div_ceil(1000) as u64;
         let suspended = holding.eager_peers.iter().copied().filter(|it| self.frontier.suspended.contains(it)).collect();
         Some(CopyState { mode: placement.shown_mode(fragment.owner, holding), complete_through, lag_ms, suspended })
+    }
+
+    /// How far the time of any writer of `fragment` may be ahead of this site's.
+    pub(crate) fn time_lead(&self, fragment: Fragment) -> std::time::Duration {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::TrustWallClocks.is_planted() {
+            return Default::default();
+        }
+        let writers = if fragment.is_schema() { &[] } else { self.context.placement().writers(fragment.owner) };
+        writers.iter().filter_map(|&writer| self.frontier.inbox(writer).time_lead).max().unwrap_or_default()
     }
 }

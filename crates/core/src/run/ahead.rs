@@ -108,6 +108,7 @@ impl Rewritten {
             | Event::Spread(..)
             | Event::SpreadThrough(_)
             | Event::Cover(_)
+            | Event::TimeLead(..)
             | Event::ShownThrough(..)
             | Event::SpreadButForNodes(..)
             | Event::CollectGarbage(_) => {}

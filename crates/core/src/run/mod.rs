@@ -123,6 +123,8 @@ pub(crate) struct Run<'a> {
     pub seen: Option<Vec<(Bytes, Position)>>,
     /// Likewise what it has read that other sites write.
     pub copies_read: Option<CopiesRead>,
+    /// How far the time of any site whose rows a snapshot has read may be ahead of this one's.
+    pub time_lead: std::time::Duration,
     /// Whether a snapshot has read a group's rows that another site may have changed since, and said so to its client.
     pub may_miss_commit: bool,
     /// What last made a snapshot move back.
@@ -217,6 +219,7 @@ impl<'a> Run<'a> {
             newest_seen: Position::MIN,
             seen: None,
             copies_read: None,
+            time_lead: Default::default(),
             may_miss_commit: false,
             limit: None,
             pin: None,

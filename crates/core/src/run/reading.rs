@@ -26,6 +26,9 @@ impl<'a> Run<'a> {
     }
 
     fn note_copy_read(&mut self, holding: &Holding, Read { keys, summary }: Read) {
+        if self.discipline == Discipline::Snapshot && holding.mode != Mode::Own {
+            self.time_lead = self.time_lead.max(self.view.time_lead(keys.fragment()));
+        }
         if let Some(copies) = &mut self.copies_read
             && holding.mode != Mode::Own
             && self.away.is_empty()

@@ -341,6 +341,7 @@ impl Frontier {
                 (self.late, self.own.marks) = (None, Marks::all(self.own.marks.early));
             }
             Event::Choose(choice) => self.choice = choice.clone(),
+            Event::TimeLead(site, lead) => self.inboxes.get_mut(*site).time_lead = Some(*lead),
             Event::Cover(cover) => self.cover = Some(cover.clone()),
             // It took its position when it was prepared.
             Event::Publish(Item::Update(update)) if update.position.is_prepared() => {}
@@ -351,17 +352,7 @@ impl Frontier {
             &Event::AllowForDeletion { writer, fence, ref key, number } => {
                 self.allow_for_deletion(writer, fence, key, number)
             }
-            Event::Schema(event) => {
-                if let SchemaEvent::Prepare { rows, .. } = event {
-                    self.note_own_commit(rows.position);
-                }
-                if let SchemaEvent::Adopt(decided) = event {
-                    self.inboxes.expect_rows(placement, self.site, &decided.change);
-                }
-                // Other members of a group may write without this site's marks until a late fragment's start.
-                let reached = self.own.late.values().map(|late| late.from).fold(self.early.tick, Tick::max);
-                Arc::make_mut(&mut self.changes).apply(event, reached);
-            }
+            Event::Schema(event) => self.apply_to_schema(placement, event),
             Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent } => {
                 self.note_end_of_dropped(placement, *writer);
                 for item in items {
@@ -410,6 +401,18 @@ impl Frontier {
             _ => {}
         }
         event.updates().for_each(|update| self.note_writes(update));
+    }
+
+    fn apply_to_schema(&mut self, placement: &Placement, event: &SchemaEvent) {
+        if let SchemaEvent::Prepare { rows, .. } = event {
+            self.note_own_commit(rows.position);
+        }
+        if let SchemaEvent::Adopt(decided) = event {
+            self.inboxes.expect_rows(placement, self.site, &decided.change);
+        }
+        // Other members of a group may write without this site's marks until a late fragment's start.
+        let reached = self.own.late.values().map(|late| late.from).fold(self.early.tick, Tick::max);
+        Arc::make_mut(&mut self.changes).apply(event, reached);
     }
 
     /// Comes before each of `writer`'s records, since that may be the first to leave out the copies that are being dropped.

@@ -36,6 +36,9 @@ pub(crate) struct Inbox {
     pub received: StreamNumber,
     #[n(2)]
     pub promises: Promises,
+    /// How far the writer's time may be ahead of this site's.
+    #[n(50)]
+    pub time_lead: Option<std::time::Duration>,
     /// By lane: the position of the last update that has come.
     #[n(3)]
     pub(super) last_update: [Position; 2],

@@ -21,6 +21,8 @@ struct Claim {
     freshness: Freshness,
     position: Position,
     lag: Duration,
+    /// The part of that which allows for a writer's time being ahead. A slow link can make that too much.
+    time_lead: Duration,
 }
 
 pub fn check(history: &History, placement: &Placement, clock_error: Duration) -> Result<(), Violation> {
@@ -31,7 +33,15 @@ pub fn check(history: &History, placement: &Placement, clock_error: Duration) ->
         let (id, position, floor) = (submission.program.id, finished.position, submission.site_had_acknowledged);
         ensure!(position >= floor, Freshness, "T{id} ran at {position}, though its site had acknowledged {floor}");
         let (node, began, freshness) = (submission.node, submission.began, submission.freshness);
-        claims.push(Claim { node, began, noted: ended, freshness, position, lag: finished.lag });
+        claims.push(Claim {
+            node,
+            began,
+            noted: ended,
+            freshness,
+            position,
+            lag: finished.lag,
+            time_lead: Duration::ZERO,
+        });
         acknowledged.extend(submission.writes().then_some((ended, position)));
     }
     acknowledged.sort();
@@ -39,20 +49,20 @@ pub fn check(history: &History, placement: &Placement, clock_error: Duration) ->
         acknowledged[index].1 = acknowledged[index].1.max(acknowledged[index - 1].1);
     }
     for read in &history.reads {
-        let crate::Read { node, began, freshness, position, previous, lag, .. } = *read;
+        let crate::Read { node, began, freshness, position, previous, lag, time_lead, .. } = *read;
         ensure!(
             position >= previous || read.went_back,
             Freshness,
             "a connection to {} went from {previous} back to {position} at {began:?}, with no warning",
             placement.node_name(node)
         );
-        claims.push(Claim { node, began, noted: began, freshness, position, lag });
+        claims.push(Claim { node, began, noted: began, freshness, position, lag, time_lead });
     }
     claims.iter().try_for_each(|claim| check_claim(claim, &acknowledged, placement, clock_error + ROUNDING))
 }
 
 fn check_claim(
-    &Claim { node, began, noted, freshness, position, lag }: &Claim,
+    &Claim { node, began, noted, freshness, position, lag, time_lead }: &Claim,
     acknowledged: &[(Duration, Position)],
     placement: &Placement,
     clock_error: Duration,
@@ -70,6 +80,6 @@ fn check_claim(
         );
     }
     let age = (EPOCH + noted).since(position.tick);
-    ensure!(lag <= age + clock_error, Freshness, "{}, which was {age:?} old, but was told {lag:?}", who());
+    ensure!(lag <= age + time_lead + clock_error, Freshness, "{}, which was {age:?} old, but was told {lag:?}", who());
     Ok(())
 }

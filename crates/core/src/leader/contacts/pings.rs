@@ -128,6 +128,7 @@ impl Contacts {
         let (echo, held) = reply.echo;
         self.note_proof(now, from.site, reply.echo, reply.doubt);
         self.note_answered(now, from.site, ping, reply);
+        let planned = self.context.plan.round_trip(self.context.site, from.site);
         let contact = self.contact(from.site);
         if let Some(assurance) = &ping.assurance {
             contact.assurances.received = Some((assurance.clone(), echo + assured_for - reply.doubt));
@@ -140,6 +141,7 @@ impl Contacts {
             let round_trip = now.since(echo).saturating_sub(held);
             contact.round_trip = Some(round_trip);
             contact.clock_offset.note(now, round_trip, time.wall(now), ping.wall);
+            contact.time_lead.note(time.at(echo), planned.min(round_trip) / 2, ping.time - held);
         }
         (contact.visible_through, contact.straggler) = (reply.progress.visible_through, reply.progress.straggler);
         contact.stored_through = reply.progress.stored_through.unwrap_or(contact.visible_through);

@@ -224,3 +224,27 @@ fn no_reader_of_an_eager_copy_misses_a_write_of_a_site_whose_clock_is_ahead() ->
     is_caught(tidemark_core::Mistake::TrustWallClocks, read_an_eager_copy_behind_a_fast_clock);
     read_an_eager_copy_behind_a_fast_clock()
 }
+
+/// TOP's writes are answered at once, and reach LOW 275 ms later. If TOP's clock is ahead, their ticks then look new.
+#[test]
+fn the_lag_of_a_copy_is_not_understated_behind_a_fast_clock_nor_overstated_behind_a_right_one() -> Script {
+    for lead in [0, 150, 1000].map(millis) {
+        let mut cluster = start_late()?;
+        let (top, low, berths) = (cluster.roles(TOP)[0], cluster.roles(LOW)[1], cluster.place("berths", "TOP"));
+        let wall = EPOCH + cluster.now() + lead;
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
+        cluster.inject(Fault::SlowSite(TOP, millis(200)))?;
+        cluster.run_for(millis(4000))?;
+        let Outcome::Finished(sale) = cluster.write(top, add(&cluster, 1))? else { panic!("it is local") };
+        cluster.run_for(millis(200))?;
+        let mut read = |max_lag| cluster.read(low, vec![Op::scan_all(berths)], Freshness { max_lag, after: None });
+        let seen = read(None).expect("reads go on");
+        assert!(seen.position < sale.position && seen.lag > millis(200), "{lead:?}: {:?}", seen.lag);
+        assert_eq!(seen.time_lead.is_zero(), lead.is_zero(), "{lead:?}: {:?}", seen.time_lead);
+        assert!(read(Some(millis(200))).is_err() && read(Some(millis(600))).is_ok(), "{lead:?}");
+        #[cfg(debug_assertions)]
+        assert_eq!(tidemark_core::Mistake::TrustWallClocks.plant(|| read(Some(millis(200)))).is_ok(), !lead.is_zero());
+        cluster.finish()?;
+    }
+    Ok(())
+}
