@@ -79,6 +79,29 @@ A lazy copy has 863,895 states, an eager one 344,758 and a carried one 509,507. 
 Its first run found a counterexample in the model itself: while whole rows were still covered and only a summary was offered, a closing went unnoted, and a second closing after the narrowing was answered at once.
 The code logs a summary before it offers it, and so notes that change. It is now one of the planted mistakes. Letting every step follow the transaction's arrival gave 11 million states for a lazy copy alone.
 
+## Figures
+
+`tidemark bench CASE --records 600000 --rate 300 --terminals 600 --warmup 6 --seconds 10 --seed 7`, with one node in each of the 14 ports, on three cores of a busy machine. Times are bookings'
+p50 and p99 in ms, from one run each. The new program was built at opt-level 1, with its assertions. So only the first row has a like build to compare with, and the others have the release build of `9dc97aed`.
+
+| case and style | before | after | stale plans, of those judged |
+| --- | --- | --- | --- |
+| dense, `function`, two pairs | 4.5, 15.8; 3.9, 16.8 | 3.9, 14.6; 3.3, 19.1 | 0 of 51 |
+| acyclic, `function` | 2.6, 9.6 | 2.4, 8.7 | 0 of 27 |
+| dense, `exact` | 179, 312 | 188, 312 | 0 of 22 |
+| dense, `orm` | 163, 486 | 165, 475 | 0 of 24 |
+| dense, `wide` | | 229, 723 | 0 of 28 |
+| dense, `mixed` | | 3.6, 11.5 | 0 of 60 |
+| acyclic, `careful` | | 4.4, 16.5 | 0 of 29 |
+| dense, `locking` | | 178, 629 | 0 of 25 |
+
+Every `function` booking was local. Two earlier runs of the first row took 5.3, 17.7 and 29, 114. The second began while another cluster was still stopping, and was not traced. Nothing was run at peak.
+
+800 seeds from 782000000 passed, of six kinds, and with the change to lags 380 more from 783000000. `tests/upgrade/freshness.py` went from the real `9dc97aed` node by node, with one lane and two and with either
+port first. None of 136 bookings missed a sell-out or a reopening.
+
+The product's code did not shrink. The watches and the clocks went, but the cover's steps, the chooser's part and the leases on vouches came.
+
 ## What went wrong
 
 - Rounding each summary's bounds, as the lanes do, turned `free > 100` into a range from 64 to 128, which every booking changes. A table's first eight are now exact.
