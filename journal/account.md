@@ -25,7 +25,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | for_update_shows_commit_that_is_lost, L8, J31 | fixed | Path deleted. Script OK; hot_sessions/handovers.rs |
 | write_in_block_misses_answered_write | fixed | Script OK |
 | new_row_version_misses_earlier_deletion | fixed | Script OK; promises/versions.rs; the simulator reruns reused short runs |
-| booking_uses_late_row_after_its_closing, L1, J60 | fixed, but for one gap (open) | Script OK; replaced_plans/late_rows.rs. Gap: late lane, a round trip after the writer's failover; by reading, no script |
+| booking_uses_late_row_after_its_closing, L1, J60 | fixed, but for one gap (open) | Script OK; replaced_plans/unawaited_rows.rs. Gap: late lane, a round trip after the writer's failover; by reading, no script |
 | ff8b3157 (copy changing its kind) | fixed | Both tests pass, and both fail with the fix switched off |
 | failover_to_older_file_stops_backup | fixed | its script. The log carries backup, await_holders, late_tables, outages, lanes, fences, leave_behind; only backup was tested across a failover |
 | feed_by_seq_skips_changes_of_new_history | fixed | its script; a_cursor_notices_that_the_data_folder_was_put_back_from_a_copy |

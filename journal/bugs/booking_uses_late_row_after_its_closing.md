@@ -23,7 +23,7 @@
 **What is left.** That measure takes a link to be as fast both ways, is up to 3 s old, and lapses after 6 s of silence. Asking the writer for its position would need no clock,
 at the price of a round trip for each exact reader, and a refusal whenever the writer is silent. It was [built later](exact_reader_misses_write_behind_fast_clock.md). `max_lag = 0` still goes by the clocks alone.
 
-**Test.** The script of this name, and `simulator/tests/promises/replaced_plans/late_rows.rs`. The simulator's check of replaced rows now also judges transactions that write the table that they read, or nothing.
+**Test.** The script of this name, and `simulator/tests/promises/replaced_plans/unawaited_rows.rs`. The simulator's check of replaced rows now also judges transactions that write the table that they read, or nothing.
 It lets a reader of a summary lack a write that has the same summary, which it used to forbid if the reader wrote only other tables.
 
 **Cost.** A sell-out, a closing or a new row in a watched table waits for its holders. An exact reader waits for its site's lag, or the next turn. After a change of leader,

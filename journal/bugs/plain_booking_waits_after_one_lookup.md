@@ -11,7 +11,7 @@ It came with the fix of `booking_uses_late_row_after_its_closing`.
 **Fix.** A watch that only holders have asked for binds the writer to those alone, each from a floor of its own. A lull no longer clears the debt of a summary that is being watched.
 One that has been withdrawn is still pardoned, since loading a table looks just like a run of bookings. But each further pardon takes twice as long and allows one change, until other writes have paid the debt.
 
-**What failed.** Allowing a new wish only one change: a sell-out and a reopening then ended the watch, and `only_a_write_that_changes_what_holders_read_of_a_late_row_waits` failed.
+**What failed.** Allowing a new wish only one change: a sell-out and a reopening then ended the watch, and `only_a_write_that_changes_what_holders_read_of_an_unawaited_row_waits` failed.
 Wishes that expire were not tried, as every booking of a quiet holder would then wait for its clock.
 
 **Cost.** After a first look-up, eight bookings and those of the next second still wait for the port that asked. Where nearly all writes are closings, the readers wait instead.

@@ -9,7 +9,7 @@ had waited. That request waits only if its rehearsal consults the table. The reh
 **Fix.** Nothing is excused. The COMMIT needs the clock to have reached the moment at which its lease was asked for, which it has if that request waited. The rows that a retry queues for count
 as written, so that it does wait there.
 
-**Test.** `a_retry_sees_the_answered_writes_of_a_late_table_that_its_first_try_did_not_read` in `crates/tidemark/tests/sessions/replaced_plans.rs`.
+**Test.** `a_retry_sees_the_answered_writes_of_an_unawaited_table_that_its_first_try_did_not_read` in `crates/tidemark/tests/sessions/replaced_plans.rs`.
 
 **Cost.** A retry that consults a late table which its last try did not read waits at COMMIT, and may lose again. Nothing changes for a booking in one statement.
 

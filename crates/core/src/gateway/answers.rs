@@ -2,7 +2,7 @@
 //!
 //! - A commit in the early lane is above the site's present. Its answer, even an error, waits until the present has passed
 //!   it, so that every transaction that the client starts afterwards comes after it.
-//! - A change to the schema, or to a table that is not late, waits until its holders can see it or have had their time.
+//! - A change to the schema, or one that the site covers, waits until its holders can see it or have had their time.
 //!
 //! They wait here and not at the leader, because a gateway takes a failover without an outcome to mean that its request
 //! never ran. Nothing can refuse them any more: each ends in success, or in `40003` if this node is stranded

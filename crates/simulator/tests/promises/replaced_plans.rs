@@ -8,7 +8,7 @@ use tidemark_simulator::{Fault, Op, Simulation, Terms, Violation};
 
 use crate::cluster::*;
 
-mod late_rows;
+mod unawaited_rows;
 
 fn booking(cluster: &Simulation, site: &str, table: &str) -> Vec<Op> {
     vec![Op::Get(cluster.place("berths", "TOP"), 1), Op::put(cluster.place(table, site), 1)]
@@ -222,9 +222,15 @@ fn a_replan_waits_for_a_report_copy_that_its_holder_still_books_from() -> Script
 fn each_part_of_the_wait_for_holders_is_needed() {
     use tidemark_core::Mistake;
     let scripts: [(_, fn() -> Script); 7] = [
-        (Mistake::TrustUncoveredRows, late_rows::an_exact_reader_of_a_late_row_waits_although_it_writes_that_table),
-        (Mistake::AnswerSecondClosing, late_rows::a_second_sell_out_of_a_row_is_not_answered_before_the_first),
-        (Mistake::ForgetEarlierAssurances, late_rows::a_new_leader_keeps_what_the_last_has_assured_of_a_late_table),
+        (
+            Mistake::TrustUncoveredRows,
+            unawaited_rows::an_exact_reader_of_an_unawaited_row_waits_although_it_writes_that_table,
+        ),
+        (Mistake::AnswerSecondClosing, unawaited_rows::a_second_sell_out_of_a_row_is_not_answered_before_the_first),
+        (
+            Mistake::ForgetEarlierAssurances,
+            unawaited_rows::a_new_leader_keeps_what_the_last_has_assured_of_an_unawaited_table,
+        ),
         (Mistake::AnswerAtTakeOver, a_booking_sees_every_answered_replan_whichever_leader_is_lost),
         (Mistake::AnswerBeforeHolders, a_booking_sees_every_answered_replan_with_no_fault),
         (Mistake::AssuranceNeverEnds, a_trailing_holder_that_is_no_longer_heard_stops_before_the_answer),
@@ -242,7 +248,7 @@ fn is_caught<T>(mistake: tidemark_core::Mistake, script: impl FnOnce() -> Result
 }
 
 #[test]
-fn a_table_that_nobody_consults_becomes_late_and_whoever_then_does_waits_until_it_is_early_again() -> Script {
+fn a_table_that_nobody_consults_becomes_unawaited_and_whoever_then_does_waits_until_it_is_awaited_again() -> Script {
     let mut cluster = start()?;
     let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
     let (replan, booking) = (replan(&cluster), booking(&cluster, "LOW", "notes"));

@@ -59,7 +59,7 @@ fn no_booking_is_made_after_a_closing_has_been_answered_however_either_is_sent()
 }
 
 #[test]
-fn a_retry_sees_the_answered_writes_of_a_late_table_that_its_first_try_did_not_read() {
+fn a_retry_sees_the_answered_writes_of_an_unawaited_table_that_its_first_try_did_not_read() {
     let (cluster, mut at_a, mut at_b) = start_far();
     eventually(|| cluster.node_status("A-1")["lanes"]["unawaited_tables"].to_string(), |it| it.contains("bookings"));
     let first = "BEGIN; SELECT count(*) FROM invoices WHERE port = 'B'";
@@ -75,7 +75,7 @@ fn a_retry_sees_the_answered_writes_of_a_late_table_that_its_first_try_did_not_r
 }
 
 #[test]
-fn the_functions_show_the_late_tables_before_the_first_booking() {
+fn the_functions_show_the_unawaited_tables_before_the_first_booking() {
     let (cluster, ..) = start_far();
     let tables = || cluster.node_status("A-1")["lanes"]["unawaited_tables"].to_string();
     eventually(tables, |tables| tables == r#"["bookings"]"#);

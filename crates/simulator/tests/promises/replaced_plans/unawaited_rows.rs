@@ -15,11 +15,11 @@ fn booking_if_room(cluster: &Simulation) -> Vec<Op> {
 }
 
 /// TOP's row has room for one, and LOW has asked about that.
-fn start_late() -> Result<Simulation, Violation> {
-    start_late_with(mix())
+fn start_unawaited() -> Result<Simulation, Violation> {
+    start_unawaited_with(mix())
 }
 
-fn start_late_with(mix: Mix) -> Result<Simulation, Violation> {
+fn start_unawaited_with(mix: Mix) -> Result<Simulation, Violation> {
     let mut cluster = start_with(mix)?;
     let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
     for _ in 0..80 {
@@ -33,8 +33,8 @@ fn start_late_with(mix: Mix) -> Result<Simulation, Violation> {
 }
 
 #[test]
-fn only_a_write_that_changes_what_holders_read_of_a_late_row_waits() -> Script {
-    let mut cluster = start_late()?;
+fn only_a_write_that_changes_what_holders_read_of_an_unawaited_row_waits() -> Script {
+    let mut cluster = start_unawaited()?;
     let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
     for (amount, is_change) in [(1, false), (-1, false), (-1, true), (0, false), (1, true), (1, false)] {
         let (write, booking) = (add(&cluster, amount), booking_if_room(&cluster));
@@ -47,7 +47,7 @@ fn only_a_write_that_changes_what_holders_read_of_a_late_row_waits() -> Script {
 
 #[test]
 fn the_readers_of_a_summary_wait_instead_for_as_long_as_most_writes_change_it() -> Script {
-    let mut cluster = start_late()?;
+    let mut cluster = start_unawaited()?;
     let (top, low, booking) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0], booking_if_room(&cluster));
     for (amounts, readers_wait) in [([-1, 1], true), ([1, -1], false)] {
         let mut took = [Duration::ZERO; 2];
@@ -61,8 +61,8 @@ fn the_readers_of_a_summary_wait_instead_for_as_long_as_most_writes_change_it() 
 }
 
 #[test]
-pub(super) fn an_exact_reader_of_a_late_row_waits_although_it_writes_that_table() -> Script {
-    let mut cluster = start_late()?;
+pub(super) fn an_exact_reader_of_an_unawaited_row_waits_although_it_writes_that_table() -> Script {
+    let mut cluster = start_unawaited()?;
     cluster.write(cluster.roles(TOP)[0], add(&cluster, 1))?;
     cluster.write(cluster.roles(LOW)[0], booking(&cluster, "LOW", "berths"))?;
     cluster.finish().map(drop)
@@ -70,7 +70,7 @@ pub(super) fn an_exact_reader_of_a_late_row_waits_although_it_writes_that_table(
 
 #[test]
 pub(super) fn a_second_sell_out_of_a_row_is_not_answered_before_the_first() -> Script {
-    let mut cluster = start_late()?;
+    let mut cluster = start_unawaited()?;
     cluster.submit(cluster.roles(TOP)[0], add(&cluster, -1))?;
     cluster.run_for(millis(10))?;
     cluster.write(cluster.roles(TOP)[0], add(&cluster, -1))?;
@@ -79,9 +79,9 @@ pub(super) fn a_second_sell_out_of_a_row_is_not_answered_before_the_first() -> S
 }
 
 #[test]
-pub(super) fn a_new_leader_keeps_what_the_last_has_assured_of_a_late_table() -> Script {
+pub(super) fn a_new_leader_keeps_what_the_last_has_assured_of_an_unawaited_table() -> Script {
     for fault in [Fault::HandOver, Fault::Kill, Fault::Pause] {
-        let mut cluster = start_late()?;
+        let mut cluster = start_unawaited()?;
         let [leader, follower, _] = cluster.roles(TOP);
         cluster.inject(fault(leader))?;
         cluster.run_for(millis(20))?;
@@ -93,7 +93,7 @@ pub(super) fn a_new_leader_keeps_what_the_last_has_assured_of_a_late_table() -> 
 }
 
 fn misses_behind_a_fast_clock([lead, delay, since]: [Duration; 3]) -> Result<usize, Violation> {
-    let mut cluster = start_late()?;
+    let mut cluster = start_unawaited()?;
     let wall = EPOCH + cluster.now() + lead;
     members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
     cluster.inject(Fault::SlowSite(TOP, delay))?;
@@ -120,7 +120,7 @@ fn an_exact_reader_allows_for_a_writer_whose_clock_is_ahead() -> Script {
 
 #[test]
 fn a_quiet_sites_writes_cease_to_wait_if_they_all_change_the_summary() -> Script {
-    let mut cluster = start_late()?;
+    let mut cluster = start_unawaited()?;
     let top = cluster.roles(TOP)[0];
     let mut waited = Vec::new();
     for amount in [-1, 1].repeat(12) {
@@ -135,7 +135,7 @@ fn a_quiet_sites_writes_cease_to_wait_if_they_all_change_the_summary() -> Script
 /// Only LOW has read the row so far.
 #[test]
 fn a_holder_that_begins_to_read_a_summary_misses_no_change_of_it() -> Script {
-    let mut cluster = start_late()?;
+    let mut cluster = start_unawaited()?;
     let (top, middle) = (cluster.roles(TOP)[0], cluster.roles(MIDDLE)[0]);
     for amount in [-1, 1].repeat(3) {
         cluster.write(top, add(&cluster, amount))?;
@@ -148,7 +148,7 @@ fn a_holder_that_begins_to_read_a_summary_misses_no_change_of_it() -> Script {
 
 /// TOP's stream still comes, while each site takes the other to be out of reach. So the sell-out does not wait for LOW.
 fn misses_of_a_silent_writers_sell_out(mix: Mix) -> Result<usize, Violation> {
-    let mut cluster = start_late_with(mix)?;
+    let mut cluster = start_unawaited_with(mix)?;
     let (top, low, wall) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0], EPOCH + cluster.now() + millis(1000));
     members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
     cluster.inject(Fault::SlowSite(TOP, millis(200)))?;
@@ -180,7 +180,7 @@ fn no_booking_misses_the_sell_out_of_a_silent_writer_whose_clock_is_ahead() -> S
 
 #[test]
 fn a_new_leader_answers_a_plain_write_at_once_although_a_holder_is_out_of_reach() -> Script {
-    let mut cluster = start_late()?;
+    let mut cluster = start_unawaited()?;
     let [leader, follower, _] = cluster.roles(TOP);
     cluster.separate(members(LOW), everyone_but(LOW))?;
     cluster.inject(Fault::HandOver(leader))?;
@@ -229,7 +229,7 @@ fn no_reader_of_an_eager_copy_misses_a_write_of_a_site_whose_clock_is_ahead() ->
 #[test]
 fn the_lag_of_a_copy_is_not_understated_behind_a_fast_clock_nor_overstated_behind_a_right_one() -> Script {
     for lead in [0, 150, 1000].map(millis) {
-        let mut cluster = start_late()?;
+        let mut cluster = start_unawaited()?;
         let (top, low, berths) = (cluster.roles(TOP)[0], cluster.roles(LOW)[1], cluster.place("berths", "TOP"));
         let wall = EPOCH + cluster.now() + lead;
         members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
