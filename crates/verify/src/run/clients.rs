@@ -167,7 +167,7 @@ pub fn last_gone(failed: &Failed) -> Option<Place> {
     const CHANGES_TRIMMED: &str = "55T04";
     let Outcome::Refused { code, message } = failed else { return None };
     let seq = message.split(' ').find_map(|word| word.parse().ok()).filter(|_| code == CHANGES_TRIMMED)?;
-    Some(Place { seq, cursor: message.split_once("follows cursor ")?.1.split_whitespace().next()?.to_owned() })
+    Some(Place { seq, cursor: message.split_once("follows cursor ")?.1.split([';', ' ']).next()?.to_owned() })
 }
 
 pub fn is_lost_to_reseed(run: &Run, node: NodeIndex, fragment: &Fragment, failed: &Failed) -> bool {
