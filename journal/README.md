@@ -114,6 +114,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Trying to get round the fixes, and checking the detours](checking-the-fixes-and-detours.md)
 - [Checking witnesses, the standby, the short path and the planner together](checking-carry-and-the-standby.md)
 - [Checking the control log, lost ports and the standby](checking-the-control-log.md)
+- [Checking whole restarts, relays' tags and who may save](checking-restarts-and-backups.md)
 - [Changed tests, judged](changed-tests-judged.md)
 - [Work that is kept for later](shelved-work.md), and [what its last seeds found](last-seeds.md)
 - [A stranger at the ports](attack-review.md)

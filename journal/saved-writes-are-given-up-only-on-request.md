@@ -30,7 +30,7 @@ The bug of a [folder that is put back](bugs/rolled_back_site_saves_no_more.md) s
 
 | the folder | saves |
 | --- | --- |
-| is the same inode on the same machine | as before |
+| is the same inode on the same machine | unless the backup [shows that it has gone back](bugs/disk_that_goes_back_saves_over_writes.md), and has a commit since |
 | is another, at the same path on that machine | if the backup has no commit after the copying |
 | is anywhere else | no |
 | has saved to a folder that is now empty | no |

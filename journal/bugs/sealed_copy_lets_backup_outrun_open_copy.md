@@ -12,3 +12,4 @@ That deletes the guess, and the list of copies that were "left behind", with whi
 
 **Test.** `tests/defects/backups/sealed_copy_lets_backup_outrun_open_copy.py`. The report's script ran `retire` with no flag and needed the copy to open,
 which [no longer happens](retire_ignores_configured_backup.md). This one gives `--give-up-saved-writes` there, and also demands the warning and the repeat's answer.
+On `9dc97aed` it stages the same fault, and [fails for the same rows](../checking-restarts-and-backups.md#the-changed-tests).

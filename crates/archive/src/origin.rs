@@ -2,10 +2,13 @@
 //!
 //! A folder that is no longer the one that it was is a *copy*, until the site's backup has grown by entries that it got since. A copy
 //! at the original's path on its machine has been *put back*. Any other may be a rehearsal's, and only the operator can tell.
+//!
+//! A disk that has gone back to a snapshot, or a folder that was filled from a copy, looks as it did. Only the backup shows that it is put back.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding;
@@ -15,6 +18,8 @@ pub struct Origin {
     path: PathBuf,
     /// With whether the disk has it.
     note: Mutex<(Note, bool)>,
+    /// Whether this process has seen the backup go on from its log, or has the operator's word. No disk goes back under a process.
+    is_proven: AtomicBool,
 }
 
 #[derive(Clone, Default, PartialEq, Encode, Decode)]
@@ -44,7 +49,8 @@ impl Origin {
         let machine = format!("{host} {}", std::fs::read_to_string("/etc/machine-id").unwrap_or_default().trim());
         let home = (machine, data_dir.canonicalize()?.to_string_lossy().into_owned());
         let noted = std::fs::read(&path).ok().and_then(|it| encoding::decode::<Note>(&it).ok());
-        let origin = Self { path, note: Mutex::new((noted.clone().unwrap_or_default(), true)) };
+        let origin =
+            Self { path, note: Mutex::new((noted.clone().unwrap_or_default(), true)), is_proven: false.into() };
         origin.change(|note| {
             // A clone of a whole disk has the same inode.
             let is_same = note.folder == folder && note.home.as_ref().is_none_or(|it| it.0 == home.0);
@@ -62,6 +68,20 @@ impl Origin {
         self.now().copied_at
     }
 
+    /// Whether it could have been put back with nothing to show for it yet.
+    pub(crate) fn is_unproven(&self) -> bool {
+        !self.is_proven.load(Ordering::Relaxed) && self.copied_at().is_none()
+    }
+
+    /// The backup has other entries than the log, somewhere `after` that one.
+    pub(crate) fn note_put_back(&self, after: LogIndex) {
+        self.change(|note| {
+            if !self.is_proven.load(Ordering::Relaxed) {
+                note.copied_at.get_or_insert(after);
+            }
+        });
+    }
+
     /// Whether it is a copy that has not been put back.
     pub(crate) fn has_left_home(&self) -> bool {
         self.now().has_left_home
@@ -77,6 +97,7 @@ impl Origin {
 
     /// The site's backup has just grown to the entry `last`, which this folder's log has. If that came after the copying, it is of the site that saves.
     pub(crate) fn note_saved(&self, last: LogIndex) {
+        self.is_proven.store(true, Ordering::Relaxed);
         self.change(|note| {
             if note.copied_at.take_if(|it| *it < last).is_some() {
                 note.has_left_home = false;
@@ -86,6 +107,7 @@ impl Origin {
 
     /// The operator's word that this is the real site's folder, and that the store is the real one, whatever it has.
     pub fn vouch(&self) {
+        self.is_proven.store(true, Ordering::Relaxed);
         self.change(|note| (note.copied_at, note.has_left_home, note.saved_to) = (None, false, None));
     }
 

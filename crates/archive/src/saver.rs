@@ -138,6 +138,13 @@ impl Saver {
                 self.headless_since = None;
                 source.origin().note_saving_to(&settings.to);
             }
+            // It may lead only once its log has been trimmed, and can no longer be compared.
+            if let Some(head) = head.as_ref().filter(|_| source.origin().is_unproven())
+                && let Ok(Standing { entry, .. }) = self.job.synced_standing()
+                && head.segment.last <= entry.index
+            {
+                self.job.note_if_put_back(&head.chain, head.segment, entry.index)?;
+            }
             // It must see the chain grow. A copy that was behind gets older entries from the other copies too.
             if let Some(Head { segment, .. }) = head
                 && self.watched.replace(segment).is_some_and(|before| before != segment)
@@ -220,13 +227,14 @@ impl Saver {
             let has_moved = self.job.synced_standing()?.entry.index;
             let is_behind = applied < segment.last && (has_moved == applied || segment.last <= has_moved);
             ensure!(source.is_leader() && !is_behind, "another member has saved more than this one has");
+            self.job.note_if_put_back(&chain, segment, has_moved)?;
             if let Some(copied_at) = source.origin().copied_at().filter(|_| !goes_on)
                 && (self.further_chain.as_ref() == Some(&chain)
                     || self.job.may_lack_writes(&chain, segment, copied_at)?)
             {
                 self.further_chain = Some(chain);
                 bail!(
-                    "this node's data folder is a copy that lacks writes which the site has saved, so it saves nothing over \
+                    "this node's data folder lacks writes which the site has saved, so it saves nothing over \
                      those. Get them back with `tidemark restore`, or go on without them with {RESUME}"
                 );
             }
@@ -353,6 +361,20 @@ impl Job {
             "this node's data folder is a copy from another path or machine, so it saves nothing in the place of the original. \
              If the cluster has moved here for good, run {RESUME}"
         );
+        Ok(())
+    }
+
+    /// Marks the folder as a copy if `chain` ends where the log has another entry, or none yet. A log that begins later only leaves a gap.
+    fn note_if_put_back(&self, chain: &Chain, end: SegmentName, applied: LogIndex) -> anyhow::Result<()> {
+        let (origin, trimmed) = (self.source.origin(), || self.source.log().state().map(|it| it.trimmed.index));
+        if !origin.is_unproven() || self.goes_on_from(end, applied)? || end.last <= trimmed()? {
+            return Ok(());
+        }
+        let first = chain.segment(SegmentName { last: trimmed()?, ..Default::default() });
+        let names = self.bucket.list(&format!("{}/log", chain.0), &first)?;
+        let mut segments = names.iter().rev().filter_map(|it| SegmentName::parse(it));
+        let shared = segments.find(|&it| self.goes_on_from(it, applied).unwrap_or(false));
+        origin.note_put_back(shared.map_or(LogIndex(0), |it| it.last));
         Ok(())
     }
 

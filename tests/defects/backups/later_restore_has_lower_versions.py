@@ -40,7 +40,7 @@ with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
         must(copy, "backup", "--resume"), await_saved(url, rehearsal)
     finally:
         tidemark(copy, "down")
-    write(up(folder)["A"], "second")
+    write(up(folder)["A"], "second"), must(folder, "backup", "--resume")
     becomes(lambda: not glob.glob(chain), 60) or not_staged("the first chain was not pruned")
     must(folder, "down")
     third = version()

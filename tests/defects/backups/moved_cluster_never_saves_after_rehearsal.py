@@ -3,7 +3,7 @@
 Class: loss
 Promise: docs/continuous-backups.md: a copy that has all saved writes "is taken for the cluster until that starts again".
 Cause: crates/server/src/backup.rs, `is_copy`: `origin` is never renewed, so a moved folder is a copy for ever, and saver.rs refuses it.
-The copy is let in by mistake, with `backup --resume`.
+The copy is let in by mistake, with `backup --resume`. The real cluster then lacks a saved write, so it takes the same word.
 Right outcome: the real cluster saves again, as one does that was never moved, which is the control.
 """
 
@@ -38,6 +38,8 @@ def run(is_moved):
         finally:
             tidemark(copy, "down")
         at = position(write(up(folder)["A"], "third"))
+        becomes(lambda: "lacks writes" in said(tidemark(folder, "status")), 60) or verdict(True, "it saves over the copy unasked")
+        must(folder, "backup", "--resume")
         becomes(lambda: check(url).stdout.partition(" as of ")[2] > at, 40)
         with restored(url) as (done, _, new):
             rows = patiently(new["A"], "SELECT who FROM t ORDER BY who") if new else said(done)

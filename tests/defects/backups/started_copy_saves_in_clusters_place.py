@@ -13,7 +13,8 @@ from _continuous import await_saved, becomes, is_saved, position, restored, said
 from _limits import must, patiently, up
 from defaults import cluster, connect, not_staged, sql, status, tidemark, verdict
 
-BEHIND = "A-3"
+# The first of the survivors follows a leader that is killed, so A-3 would lead only by chance.
+BEHIND = "A-2"
 
 
 def write(site, who):
