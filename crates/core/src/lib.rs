@@ -66,7 +66,7 @@ pub use tidemark_consensus::{
     Term,
 };
 pub use tidemark_wire::client::{
-    CopiesRead, Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Reliance, Request, RowRequest, RowTurn,
+    CopiesRead, Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Reliance, Request, RowGrant, RowRequest,
     RowUses, Sender, Ticket,
 };
 pub use tidemark_wire::message::Keepsake;

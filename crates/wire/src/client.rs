@@ -106,9 +106,9 @@ pub struct RowUses {
     pub deferrable: Vec<Bytes>,
 }
 
-/// What a block must know about its turn at some rows.
+/// What a block must know about the rows that it has been given.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct RowTurn {
+pub struct RowGrant {
     /// The rows that a retry has not been given with its lease. See [`RowUses::deferrable`].
     #[cbor(n(0), with = "adapter")]
     pub deferred: Vec<Bytes>,
@@ -208,7 +208,7 @@ pub struct Finished {
     #[cbor(n(4), default)]
     pub absent: Vec<SiteId>,
     #[n(5)]
-    pub turn: Option<Box<RowTurn>>,
+    pub grant: Option<Box<RowGrant>>,
     /// For [`Reliance::may_read_more`]: the copies that the position may be too old for, each with a writer that has not answered.
     #[n(10)]
     pub unconfirmed: Option<Vec<(OwnerId, SiteId)>>,

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Position, SiteId, Stop, Workload};
-use tidemark_core::{CopiesRead, ReadRequest, Refusal, RowTurn, RowUses, Snapshot, Step};
+use tidemark_core::{CopiesRead, ReadRequest, Refusal, RowGrant, RowUses, Snapshot, Step};
 use tidemark_executor::{Answer, Program, Read, Report, Run, culprit};
 
 use super::{Demands, Receipt};
@@ -37,8 +37,8 @@ pub struct Interactive {
     pub answered_rows: usize,
     /// Those that its lease has left out. It queues for them when an answer is about to show one.
     pub deferred_rows: Vec<Bytes>,
-    /// Whether it has waited for its turn at the leader. The site's clock may be standing still for it.
-    pub has_had_turn: bool,
+    /// Whether it has waited for its rows at the leader. The site's clock may be standing still for it.
+    pub has_had_rows: bool,
     /// By answered call, for the first few. They serve to name the row in a `40001`, and to plan the retry.
     reads: Vec<CallReads>,
 }
@@ -76,7 +76,7 @@ impl Interactive {
             queued_rows: Vec::new(),
             answered_rows: 0,
             deferred_rows: Vec::new(),
-            has_had_turn: false,
+            has_had_rows: false,
             reads: Vec::new(),
         }
     }
@@ -158,12 +158,12 @@ impl Interactive {
         uses
     }
 
-    /// It has its turn, and has been restarted.
-    pub fn note_turn(&mut self, turn: Option<RowTurn>) {
-        let deferred = turn.map(|it| it.deferred).unwrap_or_default();
+    /// It has been given its rows, and has been restarted.
+    pub fn note_grant(&mut self, grant: Option<RowGrant>) {
+        let deferred = grant.map(|it| it.deferred).unwrap_or_default();
         self.queued_rows.retain(|key| !deferred.contains(key));
         self.answered_rows = self.answered_rows.min(self.queued_rows.len());
-        (self.has_had_turn, self.deferred_rows) = (true, deferred);
+        (self.has_had_rows, self.deferred_rows) = (true, deferred);
     }
 
     /// The eager peers of what it has written.

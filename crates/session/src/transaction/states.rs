@@ -348,12 +348,12 @@ impl Queueing {
                 let (run, rights) = (FinishedRun { report, receipt: Receipt::of_leader(turn) }, self.execution.rights);
                 return self.execution.check_request_id(run, rights);
             }
-            (Some(Finished { position, turn, .. }), _) => {
+            (Some(Finished { position, grant, .. }), _) => {
                 let (ended, answered) = (transaction.wall_clock_at(now), transaction.answered);
                 transaction.program.calls[answered..].iter_mut().for_each(|call| call.waited_until = Some(ended));
                 transaction.restart_from(position);
                 if let Some(interactive) = &mut transaction.interactive {
-                    interactive.note_turn(turn.map(|it| *it));
+                    interactive.note_grant(grant.map(|it| *it));
                 }
             }
             (None, Some(run)) => return self.execution.conclude(run),
@@ -678,7 +678,7 @@ impl Execution {
             && transaction
                 .interactive
                 .as_ref()
-                .is_some_and(|it| it.may_miss_commit() && (!it.has_had_turn || ends_block))
+                .is_some_and(|it| it.may_miss_commit() && (!it.has_had_rows || ends_block))
             && self.rights.may_write()
             && !transaction.is_read_only()
             && match run.report.end {

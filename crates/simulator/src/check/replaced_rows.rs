@@ -90,7 +90,7 @@ fn lease_asked_at(history: &History, plans: &[&Plan], commit: &Submission, at: P
         let mut used = read.chain(rows.iter().map(|key| Fragment::of(key)));
         let stops_clock = join.is_retry && (at.lane() == Lane::Late || used.any(is_written_elsewhere));
         // Only a lease with deferred rows goes on through the block's next request.
-        let has_all_rows = granted.turn.as_ref().is_none_or(|it| it.deferred.is_empty());
+        let has_all_rows = granted.grant.as_ref().is_none_or(|it| it.deferred.is_empty());
         if !stops_clock || granted.position.tick != at.tick || asked_at.is_some() && has_all_rows {
             break;
         }

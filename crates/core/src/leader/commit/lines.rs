@@ -36,7 +36,7 @@ pub(super) struct Place {
     has_stepped_aside: bool,
     is_hasty: bool,
     /// Whether the leader has granted it, and to a retry. Neither holds if its node has found the rows free.
-    pub has_had_turn: bool,
+    pub has_had_rows: bool,
     pub is_retry: bool,
 }
 
@@ -76,7 +76,7 @@ impl Lines {
             expires: Moment::MAX,
             has_stepped_aside: false,
             is_hasty,
-            has_had_turn: false,
+            has_had_rows: false,
             is_retry: false,
         });
         place.has_stepped_aside = false;
@@ -107,7 +107,7 @@ impl Lines {
     /// `locker` keeps its place `until` then, ahead of any that it has passed. Returns false if it has lost it meanwhile.
     pub fn grant(&mut self, locker: LockerId, until: Moment, is_retry: bool) -> bool {
         let Some(place) = self.places.get_mut(&locker) else { return false };
-        (place.has_had_turn, place.is_retry) = (true, is_retry);
+        (place.has_had_rows, place.is_retry) = (true, is_retry);
         (place.expires, place.has_stepped_aside) = (until, false);
         for key in &place.keys {
             let (line, index) = find(&mut self.lines, locker, key);

@@ -24,6 +24,7 @@ mod refusals;
 mod row_queues;
 pub(super) mod scheduler;
 mod schema_queue;
+mod showing;
 mod spreading;
 mod tally;
 mod transaction;

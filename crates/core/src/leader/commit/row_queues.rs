@@ -162,8 +162,8 @@ impl RowQueues {
         self.holders.next_after(locker).or_else(|| self.approaches.next_after(locker)).is_some()
     }
 
-    pub fn has_had_turn(&self, locker: LockerId) -> bool {
-        [&self.holders, &self.approaches].iter().any(|lines| lines.place(locker).is_some_and(|it| it.has_had_turn))
+    pub fn has_had_rows(&self, locker: LockerId) -> bool {
+        [&self.holders, &self.approaches].iter().any(|lines| lines.place(locker).is_some_and(|it| it.has_had_rows))
     }
 
     pub fn leave(&mut self, locker: LockerId, waiting: &mut Waiting) {

@@ -40,9 +40,9 @@ impl Transaction {
         read_on_view: &CopiesRead,
     ) -> Option<Doubt> {
         let (interactive, demanded) = (self.interactive.as_ref(), self.demands.read.freshness);
-        // A turn comes from the leader too, and its clock may be standing still for this block.
-        let is_at_turn = interactive.is_some_and(|it| it.has_had_turn) && receipt.went_back_for.is_none();
-        let allows_no_lag = demanded.wants_present() && !is_at_turn && self.demands.exactly_at.is_none();
+        // Its rows were granted by the leader too, and its clock may be standing still for this block.
+        let is_at_grant = interactive.is_some_and(|it| it.has_had_rows) && receipt.went_back_for.is_none();
+        let allows_no_lag = demanded.wants_present() && !is_at_grant && self.demands.exactly_at.is_none();
         // A snapshot that has given answers moves at the risk of changing them. It does so only if the limit has been set since.
         let may_read_more =
             allows_no_lag && self.unconfirmed.is_none() && (ending == Ending::StayOpen || self.has_answered());
@@ -53,7 +53,7 @@ impl Transaction {
         let mut reads = self.confirmed_reads.clone();
         let has_read_more = reads.merge(interactive.map_or(read_on_view, |it| it.copies_read()));
         let freshness = Freshness { max_lag: demanded.max_lag.filter(|_| wants_present), after: None };
-        (has_read_more || may_read_more || is_fruitless_write && !self.has_seen_present && !is_at_turn)
+        (has_read_more || may_read_more || is_fruitless_write && !self.has_seen_present && !is_at_grant)
             .then_some(Doubt { reads, freshness, may_read_more })
     }
 

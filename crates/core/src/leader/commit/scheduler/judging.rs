@@ -15,7 +15,7 @@ use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::{Blocker, TransactionId};
 use crate::rules::Covered;
 use crate::run::{Ran, Reads};
-use crate::{Finished, LockerId, Outcome, Refusal, RowTurn};
+use crate::{Finished, LockerId, Outcome, Refusal, RowGrant};
 
 impl Scheduler {
     /// Commits a run made at the next position of its lane, if both rules allow it.
@@ -143,7 +143,7 @@ impl Scheduler {
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
         // A block that has lost says nothing of what it writes. Its retry will.
         if ran.result.as_ref().is_ok_and(|verdict| verdict.commit) {
-            let holds_rows = it.locker().is_some_and(|locker| self.row_queues.has_had_turn(locker));
+            let holds_rows = it.locker().is_some_and(|locker| self.row_queues.has_had_rows(locker));
             self.sampler.note(&ran, holds_rows, &env.pending.frontier);
         }
         let (answer, has_lost) = match &mut ran.result {
@@ -177,9 +177,9 @@ impl Scheduler {
                 position = self.schema_queue.prepare(env, it, covered, Update { position, writes, manifest }, held)
             }
         }
-        // A block whose answers no longer hold is about to be told so, and a turn would be wasted on it.
+        // A block whose answers no longer hold is about to be told so, and its rows would be wasted on it.
         let joined = it.joining().map(|(locker, _)| locker).filter(|_| !has_lost);
-        let turn = joined.and_then(|locker| self.give_turn(env, locker, it, ran.reads));
+        let grant = joined.and_then(|locker| self.give_rows(env, locker, it, ran.reads));
         if let Some(next) = it.locker().and_then(|locker| self.row_queues.next_after(locker)) {
             self.late.fences.hand_on(env.now, &mut it.late_claim, next);
         }
@@ -199,7 +199,7 @@ impl Scheduler {
             absent: absent.unwrap_or_default(),
             unconfirmed: Currency::unconfirmed(&self.context, env, it),
             is_at_each_site: false,
-            turn,
+            grant,
         };
         if joined.is_some_and(|locker| self.row_queues.is_awaited(locker)) {
             // The whole queue waits for this entry. A hurried one costs many transactions' CPU.
@@ -212,13 +212,13 @@ impl Scheduler {
         }
     }
 
-    fn give_turn(
+    fn give_rows(
         &mut self,
         env: &mut Environment,
         locker: LockerId,
         it: &mut Transaction,
         reads: Reads,
-    ) -> Option<Box<RowTurn>> {
+    ) -> Option<Box<RowGrant>> {
         // An early answer waits for the present, and a lease would be over before its client had heard of it.
         let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
         if self.row_queues.grant(env.now, locker, it) && is_at_present {
@@ -230,6 +230,6 @@ impl Scheduler {
             env.pending.hurry();
         }
         let deferred = std::mem::take(&mut it.deferred);
-        (!deferred.is_empty()).then(|| Box::new(RowTurn { deferred }))
+        (!deferred.is_empty()).then(|| Box::new(RowGrant { deferred }))
     }
 }
