@@ -46,6 +46,7 @@ could hide rows but never add any. Choosing a plan by the parameters' values, as
 are shared between sessions and replayed by the leader.
 
 The random test builds its conditions by changing a word or two in the indexes' own predicates, and runs each under four plans.
+It found a planted mistake, `IS DISTINCT FROM` taken for `<>`, within 3 s. Six seeds of 18,000 statements each agreed with PostgreSQL.
 
 ## Generated columns
 
@@ -55,3 +56,23 @@ with no code of their own.
 
 A restore could compute the values again. But its tables are made before their functions, and a function may have been replaced since
 a row was written. So it loads the saved values into an ordinary column, and makes that generated afterwards.
+
+## Beside PostgreSQL 15
+
+One node and one client, on three cores of a machine with a load of over 100, in a build at `opt-level = 1`. So the times are
+rough, and are no claim about a release build. The control is the same run with ordinary indexes. Each cell has our milliseconds, and PostgreSQL's.
+
+| | 1,000 rows | 300,000 rows | the control, 300,000 rows |
+| --- | --- | --- | --- |
+| Build a partial index of 1% | 586, 9 | 1,660, 36 | 2,240, 91 |
+| Build a unique one on `lower(email)` | 40, 11 | 4,189, 196 | 3,698, 131 |
+| Build a covering one | 731, 9 | 3,749, 160 | 3,289, 152 |
+| The next job | 0.55, 0.08 | 0.64, 0.07 | 0.84, 0.04 |
+| A row by `lower(email)` | 0.39, 0.07 | 0.44, 0.07 | 0.26, 0.02 |
+| A sum from the index alone | 0.56, 0.08 | 0.94, 0.13 | 0.98, 0.05 |
+| Count the partial index's rows | 0.56, 0.09 | 9.4, 2.2 | 242, 25 |
+| Insert 10,000 rows under all three | 243, 56 | 476, 106 | 513, 68 |
+| The same with a generated column, and no index | 53, 28 | 84, 32 | 73, 18 |
+
+The new forms cost about what ordinary indexes do. The worst ratio is building, in both. It is timed until the index is ready, which
+for the small table is probably mostly the wait for the background builder. That has not been looked into, and a booking was not timed.

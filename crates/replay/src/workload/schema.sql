@@ -17,6 +17,8 @@ CREATE TABLE pools (port text, kind integer, free bigint NOT NULL CHECK (free >=
 CREATE TABLE cargo (port text, id integer, customer integer NOT NULL DEFAULT 0, tag integer, weight numeric(12, 3),
     label text, tx bigint, PRIMARY KEY (port, id), UNIQUE (port, tag));
 CREATE INDEX ON cargo (customer);
+CREATE INDEX ON cargo (id) INCLUDE (customer) WHERE customer = 3;
+CREATE INDEX ON cargo (weight, (customer % 3)) WHERE weight IS NOT NULL;
 -- Takes what a writer has read, and a row from each transaction that would otherwise leave no `tx` behind.
 CREATE TABLE ledger (port text, id bigint, seen text, tx bigint, PRIMARY KEY (port, id));
 -- Many rows at once.

@@ -507,7 +507,8 @@ pub fn schema_change(dice: &mut Dice) -> Statement {
         0 | 1 => format!("CREATE OR REPLACE FUNCTION fee() RETURNS bigint AS 'SELECT {number}::bigint' LANGUAGE sql"),
         2 => format!("{charge} 'SELECT fee() + {number}' LANGUAGE sql"),
         3 => format!("{charge} 'SELECT note(here, ticket, request) + {number}' LANGUAGE sql"),
-        4 | 5 => format!("CREATE INDEX IF NOT EXISTS {index} ON cargo ({column})"),
+        4 => format!("CREATE INDEX IF NOT EXISTS {index} ON cargo ({column})"),
+        5 => format!("CREATE INDEX IF NOT EXISTS {index} ON cargo ({column}, lower(label)) WHERE tag IS NOT NULL"),
         6 => format!("DROP INDEX IF EXISTS {index}"),
         7 => {
             format!("ALTER TABLE cargo ADD COLUMN IF NOT EXISTS extra_{} bigint DEFAULT {number}", dice.between(1, 12))
