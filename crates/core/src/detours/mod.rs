@@ -210,7 +210,10 @@ impl Detours {
         }
         for touch in &mut touches {
             let link = self.links.entry(touch.site).or_default();
-            touch.heard_at = touch.heard_at.max(link.data_at);
+            // On a sound link a ping comes with every beat's data, and counting that data would only put off the search after a cut.
+            if link.data_at.since(touch.heard_at) > self.context.tuning.timeouts.heartbeat {
+                touch.heard_at = link.data_at;
+            }
             let direct = || self.context.plan.round_trip(self.node.site, touch.site);
             let planned =
                 link.detour.as_ref().map_or_else(direct, |(way, _)| round_trip(&self.context, way).max(direct()));
