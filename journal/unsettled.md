@@ -1,6 +1,6 @@
 # Seen or suspected, and not yet settled
 
-This is the place for what has been seen or suspected, and has no script yet. The open bugs that have one are in the [README](../README.md#known-issues).
+This is the place for what has been seen or suspected, and has no script yet. The open bugs that have one are in the [README](../README.md#known-issues) and [the manual](../docs/known-issues.md).
 
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.
 - **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.

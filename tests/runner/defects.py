@@ -7,6 +7,7 @@ import sys
 from .job import ROOT, Job, Kind, lines_of
 
 FOLDER = ROOT / "tests/defects"
+KNOWN_ISSUES = ("README.md", "docs/known-issues.md")
 SECONDS_MAX = 900
 ATTEMPTS_MAX = 3
 
@@ -42,11 +43,11 @@ class Script(Job):
 def scripts(program):
     open_bugs, alone, races = listed("open.txt"), listed("alone.txt"), listed("races.txt")
     paths = sorted(FOLDER.glob("*/*.py"))
-    known_issues = (ROOT / "README.md").read_text()
+    known_issues = "".join((ROOT / page).read_text() for page in KNOWN_ISSUES)
     if unknown := (open_bugs | alone | races).keys() - {path.stem for path in paths}:
         sys.exit(f"these are listed, but have no script: {sorted(unknown)}")
-    if unmentioned := [name for name in open_bugs if name not in known_issues]:
-        sys.exit(f"these are open, but not among the README's known issues: {unmentioned}")
+    if unmentioned := [name for name in open_bugs if f"`{name}`" not in known_issues]:
+        sys.exit(f"these are open, but in neither of {KNOWN_ISSUES}: {unmentioned}")
     if unguarded := [name for name, test in races.items() if not has_test(*test)]:
         sys.exit(f"these are in races.txt, but the deterministic test beside them is not there: {unguarded}")
     return [
