@@ -64,8 +64,14 @@ One run each unless it says otherwise, on three cores of a machine at a load of 
 | Real TCP, 3 ports: 4 MB that need 8 s | not in 60 s; 30 MB and 174 detours | 17.7 s, 8 MB and 78 detours with a window alone; 10.7 s, 4 MB and 5 detours once a backlog held off detours and packets were small | pacing |
 | Real TCP, 14 ports: a load beside a 4 Mbit/s line, others' bookings refused | 39% | 34% with pacing; 8% with small probes and no haste on a troubled link | detours |
 | The same: down for 10 s, and back at 4 Mbit/s | never, by the earlier trial | back in 2 s, and then 0.3% refused | all |
-| A cut link: the longest gap in a copy, median of five | 289 ms; one way 281 | 282 ms; one way 307, within the old range | |
-| A killed leader: the longest gap in its site's writes and in a copy, median of five | 42 and 203 ms | 47 and 167 ms | |
+| Real TCP, 14 ports, on the final program: the same load | 39% | 6% | |
+| The same: down for 3 s, and back 500 ms slower | refusals for 13 s more | for 5 s more | dialing |
+| The same: 500 ms slower each way for 12 s, others' bookings refused | 16% | 26% before the window grew faster on long lines, and the pings were rewritten; then 3% and 12% | not separated |
+| Real TCP, 3 ports: back with a round trip of 1.5 s | not run | connected after 7 s, and writes after 19 to 21 s in three runs | dialing |
+| A cut link: the longest gap in a copy, median of five | 292 ms; one way 288 | 288 ms; one way 277. It was 308 and 298 while any data put off the search | |
+| A killed leader: the longest gap in its site's writes and in a copy, median of five | 41 and 160 ms | 34 and 151 ms | |
+
+800 seeds with the new faults passed (`simulate --lines`), the last 600 on nearly the final program.
 
 ## What is left
 
@@ -73,6 +79,7 @@ One run each unless it says otherwise, on three cores of a machine at a load of 
   new format. Reseeds' chunks are as large, and their pacing has no test over a thin line.
 - **Marks wait behind bulk**, since they are in the stream. Nothing slows the load.
 - **A port that is 500 ms slower each way** still refuses the others' bookings for some seconds, until the pings have shown the new round trip. That is for the pings to mend.
+- **Over a round trip of 1.5 s, writes return 12 s after the connection.** The peer falls silent again and again meanwhile. We guess that TCP's slow start delivers the pings in bursts, further apart than the 450 ms of silence.
 - Pings go to all of a site's nodes once it is quiet for 150 ms, which triples them on a bad line.
 - A connection's patience is measured once, at its handshake. One that is open when its line becomes over a second longer is made again.
 - The check of amplification compares probes with the other messages of the same 3 s. It would miss too many pings or packets.
