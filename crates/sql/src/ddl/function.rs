@@ -74,6 +74,7 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
             return Err(fail(sqlstate::DUPLICATE_FUNCTION, message).into());
         }
     }
+    super::index_form::require_no_rival_in_any(name, catalog)?;
     // It is stored first, because its body may call it.
     catalog.put_functions(name, functions)?;
     if has_grants {

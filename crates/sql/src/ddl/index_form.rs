@@ -5,10 +5,13 @@ use std::sync::Arc;
 use tidemark_base::{Access, Format, OwnerId};
 use tidemark_value::{Type, Value};
 
+use super::function::is_builtin;
 use super::index;
 use super::table::KEY_COLUMNS_MAX;
 use super::texts::{self, Holder};
-use crate::catalog::{Catalog, Index, IndexExpression, IndexForm, SYSTEM_COLUMNS, Table, VERSION, search_path};
+use crate::catalog::{
+    Catalog, Index, IndexExpression, IndexForm, SYSTEM_COLUMNS, Table, VERSION, own_name, search_path,
+};
 use crate::compile::{Binding, Setting, default_name, examine_form, formulas_of, may_fail, meaning};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::run::index_entry;
@@ -59,12 +62,39 @@ pub fn shape(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) ->
             *source = texts::pin(source, &row, path.as_deref(), Some(IndexForm::SEARCH_PATH), catalog)?;
         }
         complete(table, form, catalog)?;
+        if !form.functions.is_empty() {
+            catalog.all_functions()?.iter().try_for_each(|it| require_no_rival(form, &it.name))?;
+        }
     }
     if written.kind != IndexKind::Plain && table.home.is_none() {
         let index = Index::new(String::new(), table.id, written.kind, columns.clone(), form.clone(), table);
         index::require_owner(table, table.key[0], &index)?;
     }
     Ok((columns, form))
+}
+
+/// Refuses a function called `name` if a statement could take it for a built-in that the function of some index calls.
+pub fn require_no_rival_in_any(name: &str, catalog: &mut Catalog) -> Result {
+    if !is_builtin(own_name(name)) {
+        return Ok(());
+    }
+    let tables = catalog.tables()?;
+    let indexes = tables.iter().flat_map(|table| &table.indexes).filter(|index| index.is_in_force());
+    Ok(indexes.filter_map(|index| index.form.as_deref()).try_for_each(|form| require_no_rival(form, name))?)
+}
+
+/// An index runs a function's body among the built-ins alone, and a statement under its own search path. They must agree.
+fn require_no_rival(form: &IndexForm, name: &str) -> Checked<()> {
+    let own = own_name(name);
+    let calls_it = |behaviour: &String| {
+        let after_name = behaviour.split_once('(').map_or("", |it| it.1);
+        after_name.split(|it: char| !it.is_alphanumeric() && it != '_').any(|word| word.eq_ignore_ascii_case(own))
+    };
+    if is_builtin(own) && form.functions.iter().any(calls_it) {
+        let what = format!("a function called {own} beside an index whose function uses the built-in of that name");
+        return Err(unsupported(what, "Give that function another name."));
+    }
+    Ok(())
 }
 
 /// What PostgreSQL calls the columns of the index, with the included ones last.
