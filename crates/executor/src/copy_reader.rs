@@ -27,13 +27,19 @@ pub struct CopyReader<'a> {
     line_end: Option<&'static [u8]>,
     /// The field last read, without its quotes and escapes.
     field: Vec<u8>,
+    /// For each column, whether it has `FORCE_NULL` and whether it has `FORCE_NOT_NULL`. Usually empty.
+    forced: Vec<[bool; 2]>,
     row_bytes_max: usize,
     takes_packed_arrays: bool,
 }
 
 impl<'a> CopyReader<'a> {
     pub fn new(table: &'a str, options: &'a CopyOptions, types: &'a [Type], data: &'a [u8]) -> Self {
+        let forced = options.by_column.iter().flat_map(|columns| {
+            columns.names.iter().map(|name| [&columns.force_null, &columns.force_not_null].map(|it| it.contains(name)))
+        });
         Self {
+            forced: forced.collect(),
             table,
             options,
             types,
@@ -92,7 +98,7 @@ impl<'a> CopyReader<'a> {
             return self.binary_row();
         }
         if self.options.header && self.line == 1 {
-            while self.read_field().and_then(|_| self.take_delimiter())? {}
+            self.header()?;
             self.line += 1;
         }
         if self.rest.is_empty() || self.is_at_end_marker()? {
@@ -104,7 +110,11 @@ impl<'a> CopyReader<'a> {
             if !more {
                 return Err(bad_format(format!("missing data for column {}", row.len() + 1)));
             }
-            let is_null = self.read_field()?;
+            let is_null = match (self.read_field()?, self.forced.get(row.len())) {
+                (true, Some([_, true])) => false,
+                (false, Some([true, _])) => self.field == self.options.null.as_bytes(),
+                (is_null, _) => is_null,
+            };
             let value = if is_null { Value::Null } else { wire::read_text(of, wire::read_utf8(&self.field)?)? };
             row.push(counted(value, &mut bytes, self.row_bytes_max)?);
             more = self.take_delimiter()?;
@@ -113,6 +123,27 @@ impl<'a> CopyReader<'a> {
             more = !matches!(self.rest, [b'\n' | b'\r', ..]) || self.take_delimiter()?;
         }
         if more { Err(bad_format("extra data after last expected column")) } else { Ok(Some(row)) }
+    }
+
+    fn header(&mut self) -> Result<()> {
+        let names = self.options.by_column.as_ref().filter(|it| it.matches_header).map(|it| &it.names);
+        let (mut count, mut mismatch, mut more) = (0, None, true);
+        while more {
+            let is_null = self.read_field()?;
+            let due = names.and_then(|names| names.get(count)).filter(|_| mismatch.is_none());
+            count += 1;
+            if let Some(due) = due.filter(|due| is_null || due.as_bytes() != self.field) {
+                let got = String::from_utf8_lossy(&self.field);
+                mismatch = Some(format!(
+                    "column name mismatch in header line field {count}: got \"{got:.200}\", expected \"{due}\""
+                ));
+            }
+            more = self.take_delimiter()?;
+        }
+        match names.map(Vec::len).filter(|&due| due != count) {
+            Some(due) => Err(bad_format(format!("wrong number of fields in header line: got {count}, expected {due}"))),
+            None => mismatch.map_or(Ok(()), |message| Err(bad_format(message))),
+        }
     }
 
     /// Reads up to the next delimiter or line end, and tells whether the field stands for NULL.
@@ -319,8 +350,7 @@ mod tests {
     use super::*;
 
     fn options() -> CopyOptions {
-        let (format, null) = (CopyFormat::Text, String::new());
-        CopyOptions { format, delimiter: b'\t', null, header: false, quote: b'"', escape: b'"' }
+        CopyOptions { null: String::new(), ..CopyOptions::of(CopyFormat::Text) }
     }
 
     #[test]

@@ -554,8 +554,7 @@ mod tests {
 
     #[test]
     fn the_data_of_a_copy_is_held_once_while_its_program_is_encoded() {
-        let (format, null, data) = (CopyFormat::Text, String::new(), Bytes::from("1\n".repeat(1000)));
-        let options = CopyOptions { format, delimiter: b'\t', null, header: false, quote: b'"', escape: b'"' };
+        let (options, data) = (CopyOptions::of(CopyFormat::Text), Bytes::from("1\n".repeat(1000)));
         let input = Input::Copy(Box::new(CopyData { table: "t".into(), options, data: data.clone() }));
         let mut program = Program::of(Call::new(Statement::plain("INSERT INTO t VALUES ($1)"), input));
         let encoded = program.encode_and_share();

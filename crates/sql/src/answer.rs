@@ -40,6 +40,8 @@ pub struct Description {
     pub assumes_formats: bool,
     /// The tables in its own `FROM` clauses and those of its views, each with the serial behind its OID.
     pub tables: BTreeSet<(String, u32)>,
+    /// For `COPY FROM`: the column that each parameter fills.
+    pub copied_columns: Vec<String>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -2,6 +2,8 @@
 
 use minicbor::{Decode, Encode};
 
+use crate::error::{SqlError, fail, sqlstate};
+
 /// One statement of a query string.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement<'query> {
@@ -160,6 +162,53 @@ pub struct CopyOptions {
     pub quote: u8,
     #[n(5)]
     pub escape: u8,
+    /// None is UTF-8. A session converts any other as the data arrives.
+    #[cbor(skip)]
+    pub encoding: Option<CopyEncoding>,
+    #[n(6)]
+    pub by_column: Option<Box<CopyColumns>>,
+}
+
+/// The options of `COPY FROM` that go by the columns' names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct CopyColumns {
+    #[n(0)]
+    pub matches_header: bool,
+    #[n(1)]
+    pub force_null: Vec<String>,
+    #[n(2)]
+    pub force_not_null: Vec<String>,
+    /// Of all that are copied, in order. See [`Self::bind`].
+    #[n(3)]
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyEncoding {
+    Latin1,
+    Win1252,
+}
+
+impl CopyOptions {
+    /// The defaults of a format.
+    pub fn of(format: CopyFormat) -> Self {
+        let (delimiter, null) = if format == CopyFormat::Csv { (b',', String::new()) } else { (b'\t', "\\N".into()) };
+        Self { format, delimiter, null, header: false, quote: b'"', escape: b'"', encoding: None, by_column: None }
+    }
+}
+
+impl CopyColumns {
+    /// Takes the [`crate::Description::copied_columns`] of the statement.
+    pub fn bind(&mut self, names: &[String]) -> Result<(), SqlError> {
+        for (option, listed) in [("FORCE_NULL", &self.force_null), ("FORCE_NOT_NULL", &self.force_not_null)] {
+            if let Some(name) = listed.iter().find(|name| !names.contains(name)) {
+                let message = format!("{option} column \"{name}\" not referenced by COPY");
+                return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message));
+            }
+        }
+        names.clone_into(&mut self.names);
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

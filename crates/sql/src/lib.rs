@@ -50,7 +50,8 @@ pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag}
 pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced, written_name};
 pub use cleanup::{awaiting_cleanup, clean_up, garbage};
 pub use command::{
-    Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
+    Argument, Command, CopyColumns, CopyEncoding, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion,
+    SettingCall, Statement, Way,
 };
 pub use compile::spend_on_statement;
 pub use drawing::{

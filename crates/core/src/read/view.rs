@@ -66,6 +66,11 @@ impl View {
         std::ptr::addr_eq(version.0.as_ptr(), Arc::as_ptr(&self.frontier.schema))
     }
 
+    /// The format in force at this node's site.
+    pub fn format(&self) -> tidemark_base::Format {
+        self.frontier.changes.course.format
+    }
+
     pub fn plan(&self) -> &Arc<Plan> {
         &self.context.plan
     }

@@ -110,7 +110,7 @@ mod tests {
         rows.push(vec![Value::Null, Value::Null]);
         let columns = [Type::Text, Type::Int4].map(|of| Column::new(of.to_string(), of));
         for format in [CopyFormat::Text, CopyFormat::Csv, CopyFormat::Binary] {
-            let options = CopyOptions { header: format != CopyFormat::Binary, ..defaults(format) };
+            let options = CopyOptions { header: format != CopyFormat::Binary, ..CopyOptions::of(format) };
             let mut messages = Vec::new();
             let mut writer = CopyWriter::begin(&mut messages, &options, &columns);
             rows.iter().for_each(|row| writer.row(&mut messages, row));
@@ -121,7 +121,7 @@ mod tests {
 
     #[test]
     fn text_has_escapes_and_an_end_marker() {
-        let rows = read(&defaults(CopyFormat::Text), b"\\x41\\101\\q\\\tz\t1\r\n\\.\r\nignored").unwrap();
+        let rows = read(&CopyOptions::of(CopyFormat::Text), b"\\x41\\101\\q\\\tz\t1\r\n\\.\r\nignored").unwrap();
         assert_eq!(rows, [[Value::text("AAq\tz"), Value::Int(1)]]);
     }
 
@@ -140,14 +140,9 @@ mod tests {
             ),
         ];
         for (format, data, code) in cases {
-            let error = read(&defaults(format), data).unwrap_err();
+            let error = read(&CopyOptions::of(format), data).unwrap_err();
             assert_eq!((error.code.as_str(), error.context.as_deref()), (code, Some("COPY t, line 2")), "{data:?}");
         }
-    }
-
-    fn defaults(format: CopyFormat) -> CopyOptions {
-        let (delimiter, null) = if format == CopyFormat::Csv { (b',', "") } else { (b'\t', "\\N") };
-        CopyOptions { format, delimiter, null: null.into(), header: false, quote: b'"', escape: b'"' }
     }
 
     fn read(options: &CopyOptions, data: &[u8]) -> Result<Vec<Vec<Value>>> {

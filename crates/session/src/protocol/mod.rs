@@ -1,5 +1,6 @@
 //! The messages of the PostgreSQL protocol, version 3.0. Nothing here knows of transactions.
 
+pub(crate) mod copy_encoding;
 mod copy_writer;
 pub mod reply;
 pub mod tag;

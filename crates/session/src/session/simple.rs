@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use pgwire::messages::simplequery::Query;
+use tidemark_base::Format;
 use tidemark_executor::{Call, CopyData, Input, Statement};
-use tidemark_sql::{Command, CopyFormat, CopyOptions};
+use tidemark_sql::{Command, CopyEncoding, CopyFormat, CopyOptions};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use super::commands::Protocol;
 use super::{Failure, Session};
 use crate::block::BlockStatus;
-use crate::protocol::{Frame, Hangup, reply, tag};
+use crate::protocol::{Frame, Hangup, copy_encoding, reply, tag};
 use crate::replies::Style;
 use crate::transaction::Ending;
 use crate::{Host, errors};
@@ -85,19 +86,27 @@ impl<H: Host> Session<H> {
             error.position = None;
             error
         })?;
-        let parameters = description.parameters.clone();
+        let (parameters, mut options) = (description.parameters.clone(), options.clone());
+        if let Some(columns) = &mut options.by_column {
+            // A leader of an earlier release would ignore them.
+            if self.host().view().is_none_or(|view| view.format() < Format::TWELVE) {
+                let what = "COPY with HEADER MATCH, FORCE_NULL or FORCE_NOT_NULL before format 12";
+                return Err(SqlError::unsupported(what, "Run `tidemark upgrade` first.").into());
+            }
+            columns.bind(&description.copied_columns)?;
+        }
         let is_binary = options.format == CopyFormat::Binary;
         reply::copy_response(&mut self.replies.output, reply::COPY_IN, is_binary, parameters.len());
         self.replies.flush(&mut self.runner.host).await?;
 
-        let data = self.receive_copy_data().await?.into();
-        let input = Input::Copy(Box::new(CopyData { table: table.to_owned(), options: options.clone(), data }));
+        let data = self.receive_copy_data(options.encoding.take()).await?.into();
+        let input = Input::Copy(Box::new(CopyData { table: table.to_owned(), options, data }));
         let statement =
             Arc::new(Statement { text: insert.to_owned(), parameters, results: None, declared: Some(Vec::new()) });
         Ok(self.add_call(Call::new(statement, input), Style::CopyIn)?)
     }
 
-    async fn receive_copy_data(&mut self) -> Result<Vec<u8>, Failure> {
+    async fn receive_copy_data(&mut self, encoding: Option<CopyEncoding>) -> Result<Vec<u8>, Failure> {
         let mut data = Vec::new();
         loop {
             let Some(frame) = self.host().next_message()? else {
@@ -110,8 +119,10 @@ impl<H: Host> Session<H> {
             };
             match frame.tag {
                 tag::COPY_DATA => {
-                    self.block.reserve(frame.body.len())?;
-                    data.extend_from_slice(&frame.body);
+                    let text = encoding.map(|encoding| copy_encoding::decode(encoding, &frame.body)).transpose()?;
+                    let bytes = text.as_deref().map_or(&frame.body[..], str::as_bytes);
+                    self.block.reserve(bytes.len())?;
+                    data.extend_from_slice(bytes);
                 }
                 tag::COPY_DONE => return Ok(data),
                 tag::COPY_FAIL => {

@@ -216,6 +216,7 @@ pub fn compile_statement<'run>(
         compiler.request_id = crate::request_id_in(text);
         compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
     }
+    let mut copied_columns = Vec::new();
     let (action, columns) = match statement {
         Statement::Explain(data, is_run) => {
             let action = if is_run { Action::Analyze } else { Action::Explain };
@@ -227,6 +228,12 @@ pub fn compile_statement<'run>(
                 tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => {
                     let is_moment = |&(_, of): &(Slot, Type)| of.element().unwrap_or(of) == Type::Timestamptz;
                     compiler.unit.assumes.utc |= compiler.parameters.iter().any(is_moment);
+                    copied_columns.clone_from(&insert.columns);
+                    if copied_columns.is_empty() {
+                        let table = compiler.catalog.existing_table(&insert.target.table)?;
+                        let given = table.visible_columns().filter(|(_, column)| column.generation.is_none());
+                        copied_columns.extend(given.map(|(_, column)| column.name.clone()));
+                    }
                     (Action::Copy(plan), None)
                 }
                 _ => (Action::Data(plan), columns),
@@ -255,7 +262,7 @@ pub fn compile_statement<'run>(
     let tables = std::mem::take(&mut compiler.table_names);
     let unit = compiler.finish(text);
     // What it may do is known only once its functions are linked in.
-    let description = Description { parameters, columns, tables, ..Description::default() };
+    let description = Description { parameters, columns, tables, copied_columns, ..Description::default() };
     Ok(Compiled { action, description, unit })
 }
 

@@ -5,7 +5,7 @@ use pg_query::protobuf as pg;
 
 use super::names::{identifiers, table_name};
 use super::{Lowering, each, inner, refuse, refused, required};
-use crate::command::{Command, CopyFormat, CopyOptions};
+use crate::command::{Command, CopyColumns, CopyEncoding, CopyFormat, CopyOptions};
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::syntax::tree::{COPIED, Insert, InsertRows, Target};
 
@@ -15,8 +15,7 @@ impl Lowering<'_> {
         let elsewhere = (*is_program || !filename.is_empty(), "COPY with a file or a program");
         refuse(&[elsewhere], "Use STDIN or STDOUT, or psql's \\copy.")?;
         refuse(&[(where_clause.is_some(), "COPY ... WHERE")], "Leave it out.")?;
-        let options = each!(options, DefElem).map(|option| self.copy_option(option?)).collect::<Checked<Vec<_>>>()?;
-        let options = check(&options)?;
+        let options = self.copy_options(options, *is_from)?;
         if let Some(query) = query {
             refuse(&[(!returns_rows(inner(query)?), "COPY of a statement that returns no rows")], "Add RETURNING.")?;
             let start = self.end_of_first(0..self.text.len(), &["("])?;
@@ -52,9 +51,43 @@ impl Lowering<'_> {
         })
     }
 
-    fn copy_option(self, option: &pg::DefElem) -> Checked<(String, String)> {
-        refuse(&[(option.defname.starts_with("force_"), &option.defname.to_uppercase())], "Leave it out.")?;
-        Ok((option.defname.clone(), self.plain_value(option.arg.as_deref())?))
+    fn copy_options(self, written: &[pg::Node], is_from: bool) -> Checked<CopyOptions> {
+        let (mut plain, mut by_column) = (Vec::new(), CopyColumns::default());
+        for option in each!(written, DefElem) {
+            let option = option?;
+            let value = match option.defname.as_str() {
+                "force_quote" => return Err(unsupported("FORCE_QUOTE", "Leave it out.")),
+                "force_null" => {
+                    listed_columns(option).map(|names| by_column.force_null = names).map(|()| String::new())?
+                }
+                "force_not_null" => {
+                    listed_columns(option).map(|names| by_column.force_not_null = names).map(|()| String::new())?
+                }
+                _ => self.plain_value(option.arg.as_deref())?,
+            };
+            by_column.matches_header |= option.defname == "header" && value.eq_ignore_ascii_case("match");
+            plain.push((option.defname.clone(), value));
+        }
+        let by_column = (by_column != CopyColumns::default()).then(|| Box::new(by_column));
+        let options = CopyOptions { by_column, ..check(&plain)? };
+        let only_for_input = [
+            (options.by_column.is_some(), "COPY TO with HEADER MATCH, FORCE_NULL or FORCE_NOT_NULL"),
+            (options.encoding.is_some(), "COPY TO with an ENCODING other than UTF8"),
+        ];
+        refuse(&only_for_input.map(|(is_given, what)| (is_given && !is_from, what)), "Leave it out.").map(|()| options)
+    }
+}
+
+fn listed_columns(option: &pg::DefElem) -> Checked<Vec<String>> {
+    let Some(NodeEnum::List(list)) = option.arg.as_ref().and_then(|argument| argument.node.as_ref()) else {
+        let message = format!("argument to option \"{}\" must be a list of column names", option.defname);
+        return Err(fail(sqlstate::INVALID_PARAMETER_VALUE, message));
+    };
+    let mut names = identifiers(&list.items)?;
+    names.sort_unstable();
+    match names.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(fail(sqlstate::DUPLICATE_COLUMN, format!("column \"{}\" specified more than once", pair[0]))),
+        None => Ok(names),
     }
 }
 
@@ -83,8 +116,7 @@ fn check(given: &[(String, String)]) -> Checked<CopyOptions> {
         }
     };
     let csv = format == CopyFormat::Csv;
-    let (delimiter, null) = if csv { (b',', "") } else { (b'\t', "\\N") };
-    let mut options = CopyOptions { format, delimiter, null: null.to_owned(), header: false, quote: b'"', escape: 0 };
+    let mut options = CopyOptions::of(format);
     let mut escape = None;
     for (index, (name, value)) in given.iter().enumerate() {
         if given[..index].iter().any(|(earlier, _)| earlier == name) {
@@ -105,10 +137,23 @@ fn check(given: &[(String, String)]) -> Checked<CopyOptions> {
             }
             ("delimiter", _) => options.delimiter = byte()?,
             ("null", _) => options.null.clone_from(value),
-            ("header", "true" | "on" | "1") => options.header = true,
+            ("header", "true" | "on" | "1" | "match") => options.header = true,
+            ("force_null" | "force_not_null", _) => {
+                refuse(&[(!csv, &format!("{} outside CSV", name.to_uppercase()))], "Add FORMAT csv.")?
+            }
+            ("encoding", "latin1" | "latin-1" | "iso-8859-1" | "iso88591") if format != CopyFormat::Binary => {
+                options.encoding = Some(CopyEncoding::Latin1)
+            }
+            ("encoding", "win1252" | "windows-1252" | "windows1252") if format != CopyFormat::Binary => {
+                options.encoding = Some(CopyEncoding::Win1252)
+            }
+            ("encoding", _) => {
+                let hint = "Convert the data to UTF8. Text and CSV may also be in LATIN1 or WIN1252.";
+                return Err(unsupported(format!("COPY with the encoding '{value}'"), hint));
+            }
             ("quote", _) if csv => options.quote = byte()?,
             ("escape", _) if csv => escape = Some(byte()?),
-            ("quote" | "escape" | "header" | "encoding", _) => {
+            ("quote" | "escape" | "header", _) => {
                 return Err(unsupported(format!("COPY with {name} '{value}' in this format"), "Leave it out."));
             }
             _ => return Err(syntax_error(format!("option \"{name}\" not recognized"))),
