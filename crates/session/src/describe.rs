@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
-use tidemark_core::{Freshness, ReadRequest, Snapshot, Step};
+use tidemark_core::{Freshness, ReadRequest, SchemaVersion, Snapshot, Step, View};
 use tidemark_executor::{End, Guard, Identity, Program, Statement, catch_panic, rights_of};
 use tidemark_sql::{Command, Description, Error, spend_on_statement, split_paying};
 use tidemark_value::Result;
@@ -28,12 +28,39 @@ pub struct Describe {
     pub role: Option<String>,
     /// The open transaction's own DDL, which the statement must see.
     pub schema_changes: Option<Program>,
+    /// What an earlier job made of the first of those calls. This one leaves what it has made of them all.
+    pub draft: Option<Draft>,
     /// Set by the job. The DDL may need the rows that the transaction has written.
     pub has_schema_change_failed: bool,
     /// Where the statement will run, if that is known to be before the present. Should it not compile there, or the
     /// position be no longer kept, it is described at the present after all.
     pub runs_at: Option<Position>,
     pub request: ReadRequest,
+}
+
+/// A scratch snapshot on which a transaction's DDL has run.
+pub struct Draft {
+    snapshot: Box<Snapshot>,
+    /// How many calls have run on it.
+    calls: usize,
+    /// The committed schema that they ran on.
+    base: SchemaVersion,
+}
+
+impl Draft {
+    /// A larger one holds tables' rows, and must leave the role's memory to the transaction itself.
+    const BYTES_MAX: usize = 16 << 20;
+
+    pub fn footprint(&self) -> usize {
+        self.snapshot.footprint()
+    }
+
+    /// Whether it has the schema that a new snapshot for `request` would get.
+    fn is_current(&self, view: &View, request: ReadRequest) -> bool {
+        request.freshness.max_lag.is_none()
+            && request.freshness.after.max(Some(request.previous)) <= Some(view.position())
+            && view.has_schema_version(&self.base)
+    }
 }
 
 /// For a read that must see all that had committed anywhere by `now`.
@@ -84,20 +111,29 @@ impl Job for Describe {
             }
         }
         let Attempt { view, now, budget, .. } = *attempt;
-        let (has_schema_changes, runs_at, request) = (self.schema_changes.is_some(), self.runs_at, self.request);
-        let mut describe = |access: &mut dyn Access| self.describe(attempt, access);
-        if has_schema_changes {
+        let (runs_at, request) = (self.runs_at, self.request);
+        if let Some(calls) = self.schema_changes.as_ref().map(|program| program.calls.len()) {
             // A snapshot of its own, so that a transaction that is still in one piece stays so.
-            let mut scratch = Snapshot::new(attempt.with_workload(request), true);
+            let (mut snapshot, mut from) = match self.draft.take().filter(|draft| draft.is_current(view, request)) {
+                Some(draft) => (draft.snapshot, draft.calls),
+                None => (Box::new(Snapshot::new(attempt.with_workload(request), true)), 0),
+            };
             loop {
-                return match scratch.run(view, now, budget, &mut describe) {
-                    Step::Done(found) => Progress::Done((found, Receipt::of_read(&scratch.answer(view)))),
-                    Step::Replay => continue,
-                    Step::Wait(refusal, awaited) => Progress::Wait(refusal, awaited),
-                    Step::Refused(refusal) => attempt.refused(Workload::Write, refusal),
-                };
+                match snapshot.run(view, now, budget, &mut |access| self.describe(attempt, from, access)) {
+                    Step::Done(found) => {
+                        let receipt = Receipt::of_read(&snapshot.answer(view));
+                        let is_kept = !self.has_schema_change_failed && snapshot.footprint() <= Draft::BYTES_MAX;
+                        let base = view.schema_version(receipt.position).filter(|_| is_kept);
+                        self.draft = base.map(|base| Draft { snapshot, calls, base });
+                        return Progress::Done((found, receipt));
+                    }
+                    Step::Replay => from = 0,
+                    Step::Wait(refusal, awaited) => return Progress::Wait(refusal, awaited),
+                    Step::Refused(refusal) => return attempt.refused(Workload::Write, refusal),
+                }
             }
         }
+        let mut describe = |access: &mut dyn Access| self.describe(attempt, 0, access);
         if let Some(mut past) = runs_at.map(|position| Snapshot::exactly_at(position, now))
             && let Step::Done(Ok(description)) = past.run(view, now, budget, &mut describe)
         {
@@ -110,12 +146,17 @@ impl Job for Describe {
 }
 
 impl Describe {
-    fn describe(&mut self, attempt: &Attempt, access: &mut dyn Access) -> Result<Result<Arc<Description>>, Stop> {
-        if let Some(program) = &self.schema_changes
+    /// Runs the schema changes first, beginning with the call `from`.
+    fn describe(
+        &mut self,
+        attempt: &Attempt,
+        mut from: usize,
+        access: &mut dyn Access,
+    ) -> Result<Result<Arc<Description>>, Stop> {
+        if let Some(program) = self.schema_changes.as_ref().filter(|program| from < program.calls.len())
             && let Ok(rights) = Error::apart(rights_of(program.identity.as_deref(), access))?
         {
             // Nothing commits here, so a new unique index needs no validation.
-            let mut from = 0;
             self.has_schema_change_failed = loop {
                 match attempt.run(rights).program(program, from, access)?.end {
                     End::NeedsValidation { call, .. } => from = call + 1,

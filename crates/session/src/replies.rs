@@ -69,6 +69,8 @@ pub struct AnswerGap {
     pub style: Style,
     pub notice_level: NoticeLevel,
     pub has_iso_intervals: bool,
+    /// Whether PostgreSQL looks at none of its names before Execute, as for DDL.
+    pub is_utility: bool,
     /// The state that the session goes back to if the call fails.
     pub checkpoint: Checkpoint,
     /// Whether its command tag also says that the transaction has committed.
@@ -349,7 +351,7 @@ impl Replies {
             .for_each(|notices| notices.retain(|(severity, _)| failed.notice_level.shows(severity)));
         match failed.style {
             // A driver takes BindComplete to mean that the statement may have run, and then does not prepare it again.
-            Style::Portal(_) | Style::Fetch(_) if errors::belongs_to_bind(error) => {
+            Style::Portal(_) | Style::Fetch(_) if !failed.is_utility && errors::belongs_to_bind(error) => {
                 reply::take_back_bind(&mut self.output, self.gaps.last().map_or(0, |(offset, _)| *offset))
             }
             Style::Simple { start } => error.position = error.position.map(|position| position + start),

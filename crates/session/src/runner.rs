@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, Moment, Position, Reservation, Stop, Workload, encoding};
+use tidemark_base::{Access, MemoryPool, Moment, Position, Reservation, Stop, Workload, encoding};
 use tidemark_core::{
     Awaited, Budget, Finished, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender,
     View, Wait,
@@ -274,14 +274,27 @@ impl<H: Host> Runner<H> {
     /// Also gives the position that the node had to catch up to, if it had to: the statement will not run before that.
     pub async fn describe(
         &mut self,
-        job: Describe,
-        transaction: Option<&Transaction>,
+        mut job: Describe,
+        mut transaction: Option<&mut Transaction>,
+        memory: &Arc<MemoryPool>,
         limit: TimeLimit,
     ) -> Result<(Arc<Description>, Option<Position>)> {
+        let mut has_rows = false;
+        if let Some(transaction) = &mut transaction
+            && let Some((draft, needs_rows)) = transaction.take_draft()
+        {
+            (job.draft, has_rows) = (Some(draft), needs_rows);
+            if has_rows {
+                job.schema_changes = transaction.schema_changes(true);
+            }
+        }
         let (mut job, (mut found, _)) = self.run_job(job, limit).await?;
-        if job.has_schema_change_failed {
-            job.schema_changes = transaction.and_then(Transaction::calls_through_schema_changes);
+        if job.has_schema_change_failed && !std::mem::replace(&mut has_rows, true) {
+            job.schema_changes = transaction.as_ref().and_then(|transaction| transaction.schema_changes(true));
             (job, (found, _)) = Box::pin(self.run_job(job, limit)).await?;
+        }
+        if let Some((transaction, draft)) = transaction.zip(job.draft.take()) {
+            transaction.keep_draft(draft, has_rows, memory.reserve());
         }
         let error = match found {
             Ok(description) => return Ok((description, None)),

@@ -357,7 +357,8 @@ impl<H: Host> Session<H> {
     /// Describes a statement under the schema that it would run on now.
     pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
         let (job, limit) = self.describe_job(statement);
-        let (description, caught_up_to) = self.runner.describe(job, self.block.transaction.as_deref(), limit).await?;
+        let (description, caught_up_to) =
+            self.runner.describe(job, self.block.transaction.as_deref_mut(), &self.memory, limit).await?;
         caught_up_to.into_iter().for_each(|position| self.history.note_seen(position));
         Ok(description)
     }
@@ -382,7 +383,8 @@ impl<H: Host> Session<H> {
         let (began, transaction) = (self.host().now(), self.block.transaction.as_deref());
         let runs_at = transaction.and_then(|transaction| transaction.position()).or(self.settings.at);
         let job = describe::Describe {
-            schema_changes: transaction.and_then(|transaction| transaction.schema_changes()),
+            schema_changes: transaction.and_then(|transaction| transaction.schema_changes(false)),
+            draft: None,
             has_schema_change_failed: false,
             runs_at: self.history.stalled_position(&statement.text).or(runs_at),
             statement,

@@ -382,6 +382,8 @@ impl<H: Host> Session<H> {
             let request_id = self.settings.take_request_id();
             request_id.into_iter().chain(own_id).try_for_each(|request_id| transaction.name(request_id))?;
         }
+        let is_utility = call.statement.changes_schema()
+            || call.statement.starts_with(&["DO", "SET", "ANALYZE", "VACUUM"]).is_some();
         transaction.add(call, self.exchange.arrived, &self.settings)?;
         transaction.known = known.cloned();
         let savepoints = self.block.savepoints.state();
@@ -394,6 +396,7 @@ impl<H: Host> Session<H> {
         let Settings { notice_level, has_iso_intervals, .. } = *self.settings;
         self.replies.leave_gap(AnswerGap {
             style,
+            is_utility,
             notice_level,
             has_iso_intervals,
             checkpoint,

@@ -59,7 +59,7 @@ impl<H: Host> Session<H> {
             (job.request.freshness.after, job.runs_at) = (after, None);
         }
         let asked = job.statement.clone();
-        let described = self.runner.describe(job, self.block.transaction.as_deref(), limit).await;
+        let described = self.runner.describe(job, self.block.transaction.as_deref_mut(), &self.memory, limit).await;
         self.or_as_first_attempt(&asked, described.map(|(description, _)| description)).await
     }
 }

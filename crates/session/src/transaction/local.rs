@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tidemark_base::{Position, Stop, Workload};
-use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal};
+use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, View};
 use tidemark_executor::{
     Answer, Call, End, Guard, Identity, Report, Statement, catch_panic, errors, grantee_of, rights_of,
 };
@@ -69,6 +69,9 @@ impl Transaction {
         has_caught_up: bool,
         attempt: &Attempt,
     ) -> Progress<LocalResult> {
+        if has_caught_up && self.has_older_schema_than(attempt.view) {
+            self.restart_from(attempt.view.position());
+        }
         // Once it has a snapshot, only COMMIT needs the leader.
         let may_leave = ending == Ending::Commit || (ending == Ending::Rollback && !self.has_answered());
         let known = self.known.as_deref().filter(|known| {
@@ -79,7 +82,7 @@ impl Transaction {
         });
         match known.and_then(|known| known.class(attempt.view, self.search_path())) {
             Some(Class::NeedsLeader) => return Progress::Done(LocalResult::NeedsLeader),
-            Some(Class::Reads(rights)) => return self.run_calls(ending, may_leave, rights, attempt),
+            Some(Class::Reads(rights)) => return self.run_calls(ending, may_leave, has_caught_up, rights, attempt),
             None => {}
         }
         let statements = || self.possible_writes().filter(|_| may_leave && !self.has_written());
@@ -116,21 +119,27 @@ impl Transaction {
                 LocalResult::MayBeOutOfDate
             }
             // The statements before it must run, and it will fail in its turn.
-            Err(_) => return self.run_calls(ending, may_leave, rights, attempt),
+            Err(_) => return self.run_calls(ending, may_leave, has_caught_up, rights, attempt),
             // A reader's statement may call a function that writes on some other branch. The guard stops any write.
-            Ok(true) => return self.run_calls(ending, may_leave, rights, attempt),
+            Ok(true) => return self.run_calls(ending, may_leave, has_caught_up, rights, attempt),
             Ok(false) => {
                 remember(Class::Reads(rights));
-                return self.run_calls(ending, may_leave, rights, attempt);
+                return self.run_calls(ending, may_leave, has_caught_up, rights, attempt);
             }
         };
         Progress::Done(result)
+    }
+
+    /// Whether the schema has changed since the position of its snapshot.
+    fn has_older_schema_than(&self, view: &View) -> bool {
+        self.position().is_some_and(|at| view.schema_version(at).is_none_or(|then| !view.has_schema_version(&then)))
     }
 
     fn run_calls(
         &mut self,
         ending: Ending,
         may_leave: bool,
+        has_caught_up: bool,
         rights: Rights,
         attempt: &Attempt,
     ) -> Progress<LocalResult> {
@@ -168,6 +177,15 @@ impl Transaction {
             }
             ran => done!(ran),
         };
+        // PostgreSQL looks names up in the newest schema, however old the snapshot is.
+        if let (End::Failed(error), Some(interactive)) = (&report.end, &mut self.interactive)
+            && is_missing_name(error)
+            && !has_caught_up
+            && self.demands.exactly_at.is_none()
+        {
+            interactive.require_replay();
+            return Progress::Done(LocalResult::MayBeOutOfDate);
+        }
         if may_leave && self.has_written() {
             return Progress::Done(LocalResult::NeedsLeader);
         }
@@ -262,7 +280,8 @@ impl Job for Classify {
 }
 
 pub fn is_missing_name(error: &SqlError) -> bool {
-    [sqlstate::UNDEFINED_TABLE, sqlstate::UNDEFINED_FUNCTION, sqlstate::UNDEFINED_COLUMN].contains(&error.code)
+    use sqlstate::{INVALID_SCHEMA_NAME, UNDEFINED_COLUMN, UNDEFINED_FUNCTION, UNDEFINED_OBJECT, UNDEFINED_TABLE};
+    [UNDEFINED_TABLE, UNDEFINED_FUNCTION, UNDEFINED_COLUMN, UNDEFINED_OBJECT, INVALID_SCHEMA_NAME].contains(&error.code)
 }
 
 /// There is no receipt if it needed no read, as for the founder's statements inside a block.

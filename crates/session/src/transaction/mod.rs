@@ -28,6 +28,7 @@
 //! memory, can be put to it. So a client is told that its transaction failed only if it had no effect.
 
 mod conclusion;
+mod draft;
 mod drawing;
 mod interactive;
 mod local;
@@ -47,6 +48,7 @@ use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
+use self::draft::KeptDraft;
 use self::interactive::Interactive;
 pub use self::local::is_missing_name;
 pub use self::retry_hint::{Rehearsal, Remedy, RetryHint};
@@ -108,6 +110,8 @@ pub struct Transaction {
     unanswered_bytes: usize,
     /// The calls that are DDL, by index. Later statements must be described as if those had run.
     schema_changes: Vec<usize>,
+    /// What the last description made of those.
+    draft: Option<Box<KeptDraft>>,
     /// Those that have failed under a savepoint, and must do so again.
     failed_calls: Vec<usize>,
     demands: Demands,
@@ -193,6 +197,7 @@ impl Transaction {
             answered: 0,
             unanswered_bytes: 0,
             schema_changes: Vec::new(),
+            draft: None,
             failed_calls: Vec::new(),
             demands: Demands {
                 read,
@@ -352,24 +357,6 @@ impl Transaction {
 
     pub fn has_schema_changes(&self) -> bool {
         !self.schema_changes.is_empty()
-    }
-
-    /// Its DDL so far, if it has any.
-    pub fn schema_changes(&self) -> Option<Program> {
-        (!self.schema_changes.is_empty()).then(|| self.program_of(self.schema_changes.iter().copied()))
-    }
-
-    /// The same with all the calls in between, for DDL that succeeds only on the rows that those have left.
-    pub fn calls_through_schema_changes(&self) -> Option<Program> {
-        Some(self.program_of(0..=*self.schema_changes.last()?))
-    }
-
-    /// Those of the calls with these `indexes` that have not been rolled back.
-    fn program_of(&self, indexes: impl Iterator<Item = usize>) -> Program {
-        let in_force = self.calls_in_force();
-        let calls = indexes.filter(|&index| in_force[index]);
-        let calls = calls.map(|index| Call { seen: None, nesting: None, ..self.program.calls[index].clone() });
-        self.program.with_calls(calls.collect())
     }
 
     /// The position of its snapshot, if it has one.

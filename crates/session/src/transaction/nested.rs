@@ -84,6 +84,7 @@ impl Transaction {
             known: _,
             // These are of its snapshot. The copy replays its calls on another, and asks for its id again.
             interactive: _,
+            draft: _,
             request_id_checked_for: _,
             memory: _,
             // Its lease ends with it. The copy keeps how it was asked for.
@@ -138,6 +139,7 @@ impl Transaction {
         }
         let failed_call = self.program.calls.drain(failed..).next().filter(|_| is_repeatable);
         self.schema_changes.retain(|&index| index < failed);
+        self.draft.take_if(|draft| draft.has_calls_from(failed));
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, true)));
         if failed_call.is_none() || !ran_on_snapshot {
             interactive.require_replay();
