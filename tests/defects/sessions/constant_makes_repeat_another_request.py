@@ -25,6 +25,8 @@ with cluster(ONE_SITE, "--memory", "128") as (_, sites):
         got.append(request(client, is_apart, is_apart, BLOCK))
         got.append(request(client, is_apart, not is_apart, BLOCK))
         got.append(request(client, is_apart, not is_apart, [text.replace("(1)", "(2)") for text in BLOCK]))
+        got.append(request(client, is_apart, not is_apart, [text.replace("SELECT 1", "SELECT 2") for text in BLOCK]))
     got.append(sql(client, "SELECT count(*) FROM log")[0][0])
     # A block that comes statement by statement is stopped at its first query, before it has differed.
-    verdict(got != ["done", "55T05", "55T05", "done", "55T05", "55T06", 2], f"the attempts and the count gave {got}")
+    due = ["done", "55T05", "55T05", "55T06", "done", "55T05", "55T06", "55T06", 2]
+    verdict(got != due, f"the attempts and the count gave {got}")
