@@ -30,6 +30,16 @@ with cluster(ONE_SITE, "--memory", "128") as (_, sites):
             if told != ("55T05" if keeps == kept else "55T06"):
                 wrong.append(f"{lookup} {way}, then {again}: {'the repeat' if keeps == kept else 'another request'} got {told}")
 
+    # A constant is a statement like any other, so it belongs inside the block.
+    for id, kept in enumerate(KEEPS, len(due)):
+        if isinstance(first := request(site, id, *WAYS["in one string"]("SELECT 1", KEEPS[kept])), str):
+            not_staged(f"the first attempt got {first}")
+        due.append((kept,))
+        for again, keeps in product(["in the block", "in one string"], KEEPS):
+            told = request(site, id, *WAYS[again]("SELECT 1", KEEPS[keeps]))
+            if told != ("55T05" if keeps == kept else "55T06"):
+                wrong.append(f"SELECT 1, then {again}: {'the repeat' if keeps == kept else 'another request'} got {told}")
+
     # The first attempt also drops a call, which times out.
     sql(admin, "SELECT pg_advisory_lock(1)")
     for id, lookup in enumerate(LOOKUPS, len(due)):

@@ -17,6 +17,7 @@ use tidemark_value::Result;
 
 use super::{Failure, Session};
 use crate::protocol::{Frame, tag};
+use crate::statements::Prepared;
 use crate::{Host, errors};
 
 /// The driver's own numbers: what it expects of each statement beside a row, and the sum that it stays under.
@@ -32,10 +33,20 @@ pub(super) fn bounded_size(column: &Column) -> i16 {
 }
 
 impl<H: Host> Session<H> {
-    /// For a statement that JDBC has had described.
+    /// For a statement that JDBC has had described, or runs.
     pub(super) fn note_columns(&mut self, columns: &[Column]) {
         let bytes = columns.iter().map(|column| bounded_size(column) as usize).sum();
         self.row_bytes_max = self.row_bytes_max.max(bytes);
+    }
+
+    /// For each Execute. Behind a pooler, the driver may have had the statement described on another connection.
+    pub(super) fn count_statement(&mut self, prepared: &Prepared) {
+        self.exchange.statements += 1;
+        if self.settings.is_jdbc()
+            && let Some(columns) = prepared.columns()
+        {
+            self.note_columns(&columns);
+        }
     }
 
     /// Comes before a Sync commits. It is refused if one more statement could have made the driver send it.

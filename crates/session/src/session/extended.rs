@@ -253,7 +253,7 @@ impl<H: Host> Session<H> {
             self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
         self.block.check_accepts(prepared.command())?;
         self.show_execution(&prepared);
-        self.exchange.statements += 1;
+        self.count_statement(&prepared);
         let fetch =
             |cursor, formats| Fetch { cursor, formats, rows_max: rows_max.map_or(usize::MAX, |it| it as usize) };
         match (&prepared.kind, progress) {

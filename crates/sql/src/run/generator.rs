@@ -32,6 +32,10 @@ impl<'run> Machine<'run> {
             (Generator::SchemaState, _) => self.records(crate::dump::state::records, offer),
             (Generator::System(table), _) if table.is_activity() => self.activity_rows(table.name, offer),
             (Generator::System(table), _) => self.system_rows(table, offer),
+            // No rows would tell a consumer that nothing has changed.
+            (Generator::Changes { .. }, _) if values.iter().any(Value::is_null) => {
+                Err(fail(sqlstate::INVALID_PARAMETER_VALUE, "an argument of tidemark.changes is NULL").into())
+            }
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
