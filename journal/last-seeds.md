@@ -97,3 +97,11 @@ Of the first 3,350 new seeds, three failed. All three failed at `9dc97aed` too, 
 | `--reshape --retire` 990001490 | A write had waited for the standby, which lacks its row. 950020637, above, looks the same, but has no retirement. | The check [overlooked the standby's heir](bugs/check_overlooks_heir_of_standby.md). |
 | `--upgrade` 990002375 | A request's answer is not that of the serial order. | The check [forgot a deleted row](bugs/check_forgets_row_deleted_before_kept_copy.md). |
 | `--upgrade` 990002488 | A change of placement stays at `fill` after a minute with no fault. | [A reseed was slow](bugs/reseed_held_to_half_a_window.md). |
+
+## The search at `b1b06e65`
+
+SEEDS
+
+| seed | what is known |
+| --- | --- |
+| `--mixed` 1020000028 | With no fault, a block that reads another port's busy row and then locks its own lost three tries: at its FOR UPDATE twice, and then at COMMIT. It has the shape of 970002298 above, and was not traced further. It costs a retry, and no answer is wrong. |

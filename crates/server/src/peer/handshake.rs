@@ -484,8 +484,10 @@ mod tests {
         assert_eq!(meet([20, 21, 21], [20, 20, 21]).await, [Ok(21), Ok(21)]);
         let [older, newer] = meet([19, 20, 20], [20, 21, 21]).await.map(Result::unwrap_err);
         assert!(older.ends_with("upgrade this node") && newer.ends_with("upgrade it"), "{older}; {newer}");
-        let [_, too_new] = meet([20, 20, 21], [21, 21, 22]).await.map(Result::unwrap_err);
-        assert!(too_new.contains("`tidemark upgrade`"), "{too_new}");
+        // A node of the last release says that its oldest format is in force while its disk is empty.
+        assert_eq!(meet([20, 20, 21], [21, 21, 22]).await, [Ok(22), Ok(21)]);
+        let [too_old, _] = meet([19, 20, 20], [21, 21, 22]).await.map(Result::unwrap_err);
+        assert!(too_old.ends_with("upgrade this node"), "{too_old}");
     }
 
     #[tokio::test]

@@ -41,7 +41,7 @@ fn open_stopped(release: &str) {
         let end = stored.sql(holder, "auditor", &format!("SELECT max(seq), max(cursor) {}", feed(owner, "0")));
         end[0].trim_matches(['[', ']']).to_owned()
     });
-    go_on_writing(&stored);
+    write_rows(&stored);
     // A consumer goes on from its last change, with no gap.
     for ((owner, _, holder), end) in BOOKINGS.into_iter().zip(ends) {
         let (end, cursor) = end.split_once(',').unwrap();
@@ -51,6 +51,26 @@ fn open_stopped(release: &str) {
             &format!("SELECT seq - {end}, op {} ORDER BY 1 LIMIT 2", feed(owner, cursor)),
         );
         assert_eq!(next, ["[1,update]", "[2,insert]"], "{owner} at {holder}");
+    }
+    // A change of columns ends those cursors. One from after it goes on through the upgrade and the crash.
+    change_schema(&stored);
+    let cursors = BOOKINGS.map(|(owner, _, holder)| {
+        let cursor = stored.sql(holder, "auditor", &format!("SELECT tidemark.feed_cursor('bookings', '{owner}')"));
+        cursor[0].trim_matches(['[', ']']).to_owned()
+    });
+    upgrade_and_crash(&stored);
+    for ((owner, writer, holder), cursor) in BOOKINGS.into_iter().zip(cursors) {
+        stored.number(
+            writer,
+            "desk",
+            &format!("UPDATE bookings SET customer = 1 WHERE port = '{owner}' AND id = 9 RETURNING id"),
+        );
+        let next = stored.sql(
+            holder,
+            "auditor",
+            &format!("SELECT op, key ->> 'id' {} ORDER BY seq LIMIT 1", feed(owner, &cursor)),
+        );
+        assert_eq!(next, ["[update,9]"], "{owner} at {holder}");
     }
 }
 
@@ -158,6 +178,12 @@ fn resume(name: &str, age: Duration) -> Stored {
 
 /// Writes beside and over what was stored, and finds it all again after a crash and the loss of a disk.
 fn go_on_writing(stored: &Stored) {
+    write_rows(stored);
+    change_schema(stored);
+    upgrade_and_crash(stored);
+}
+
+fn write_rows(stored: &Stored) {
     write_bookings(stored);
     draw_from_sequences(stored);
     for (port, holder) in [("A", "B"), ("B", "A")] {
@@ -167,6 +193,9 @@ fn go_on_writing(stored: &Stored) {
             assert_eq!(stored.number(holder, "desk", &format!("SELECT {column} FROM {table} {row}")), 0);
         }
     }
+}
+
+fn change_schema(stored: &Stored) {
     for sql in [
         "UPDATE cargo SET weight = -1 WHERE port = 'A'",
         "ALTER TABLE bookings ADD note text DEFAULT 'none'",
@@ -176,6 +205,9 @@ fn go_on_writing(stored: &Stored) {
     ] {
         assert_eq!(stored.sql("A", "chief", sql), [""; 0], "{sql}");
     }
+}
+
+fn upgrade_and_crash(stored: &Stored) {
     let look = || {
         assert_eq!(stored.number("C", "auditor", "SELECT max(weight) FROM cargo WHERE port = 'A'"), -1);
         BOOKINGS.map(|(owner, _, holder)| {
