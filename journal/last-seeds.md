@@ -100,7 +100,7 @@ Of the first 3,350 new seeds, three failed. All three failed at `9dc97aed` too, 
 
 ## The search at `b1b06e65`
 
-SEEDS
+Of 1,200 new seeds, 150 of each of eight kinds, one failed.
 
 | seed | what is known |
 | --- | --- |
