@@ -104,4 +104,4 @@ Of 1,200 new seeds, 150 of each of eight kinds, one failed.
 
 | seed | what is known |
 | --- | --- |
-| `--mixed` 1020000028 | With no fault, a block that reads another port's busy row and then locks its own lost three tries: at its FOR UPDATE twice, and then at COMMIT. It has the shape of 970002298 above, and was not traced further. It costs a retry, and no answer is wrong. |
+| `--mixed` 1020000028 | With no fault, a block that reads another port's busy row and then locks its own lost three tries: at its FOR UPDATE twice, and then at COMMIT. [Mended](bugs/last_try_lacks_fence_of_index.md). |

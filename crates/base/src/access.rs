@@ -74,8 +74,8 @@ pub trait Access: ClusterView {
         Ok(Page { rows: Vec::new(), is_full: false })
     }
 
-    /// Tells that the row at `key` was selected `FOR UPDATE`. Only a hint: nothing is promised for it.
-    fn note_for_update(&mut self, _key: &[u8]) {}
+    /// Tells that the row at `key`, whose table has those indexes, was selected `FOR UPDATE`. Only a hint: nothing is promised for it.
+    fn note_for_update(&mut self, _key: &[u8], _indexes: &mut dyn Iterator<Item = TableId>) {}
 
     /// Fails if the client has declared that this transaction will not write, even if it would change no row.
     fn check_may_write(&self) -> Result<(), Stop> {

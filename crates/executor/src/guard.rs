@@ -247,7 +247,8 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.traceable_requests(after))
     }
 
-    fn note_for_update(&mut self, key: &[u8]) {
+    fn note_for_update(&mut self, key: &[u8], indexes: &mut dyn Iterator<Item = TableId>) {
+        self.inner.note_for_update(key, indexes);
         if let Some(Notes { for_update, .. }) = &mut self.notes
             && for_update.len() < READS_MAX
         {

@@ -282,6 +282,13 @@ impl Access for Run<'_> {
         self.writes.is_restoring = true;
     }
 
+    fn note_for_update(&mut self, key: &[u8], indexes: &mut dyn Iterator<Item = tidemark_base::TableId>) {
+        let (context, owner) = (&self.view.context, Fragment::of(key).owner);
+        if context.placement().writers(owner).contains(&context.site) {
+            self.indexes_for_update.extend(indexes.map(|table| Fragment { table, owner }));
+        }
+    }
+
     fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop> {
         self.writable(fragment)?;
         self.held_fragments.insert(fragment);

@@ -152,6 +152,8 @@ pub(crate) struct Run<'a> {
     receipts: Vec<tidemark_wire::stream::Write>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
+    /// The indexes of the rows that it has selected `FOR UPDATE`, as far as this site writes them.
+    indexes_for_update: BTreeSet<Fragment>,
     /// What the executor has last said that it holds.
     held_bytes: usize,
     held_bytes_peak: usize,
@@ -236,6 +238,7 @@ impl<'a> Run<'a> {
             repeats: None,
             receipts: Vec::new(),
             held_fragments: BTreeSet::new(),
+            indexes_for_update: BTreeSet::new(),
             held_bytes: 0,
             held_bytes_peak: 0,
             may_reserve: true,
@@ -268,6 +271,14 @@ impl<'a> Run<'a> {
             discarded.extend(self.writes.keys().take(DISCARDED_MAX).cloned());
             let grows = |&it: &Fragment| !it.is_schema() && self.writes.within(it).any(|(_, existed, _)| !existed);
             discarded_additions.extend(self.writes.fragments().filter(grows));
+            // A block that lost at its FOR UPDATE has not come to the write of that row.
+            let is_unwritten = |it: &&Fragment| {
+                !self
+                    .writes
+                    .fragments()
+                    .any(|written| written.table.layout == it.table.layout && written.owner == it.owner)
+            };
+            discarded_additions.extend(self.indexes_for_update.iter().filter(is_unwritten));
             (self.writes, self.receipts) = Default::default();
         }
         let (needs_all_sites, ran_under) = (self.needs_all_sites, self.frontier.changes.adopted);

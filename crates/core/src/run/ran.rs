@@ -26,7 +26,7 @@ pub(crate) struct Ran {
     pub writes: WriteSet,
     /// The first few keys that it wrote, if its program did not ask to commit and `writes` is therefore empty.
     pub discarded: Vec<Bytes>,
-    /// The fragments to which such a run would have added rows.
+    /// The fragments to which such a run would have added rows, or may once it writes what it has selected `FOR UPDATE`.
     pub discarded_additions: Vec<Fragment>,
     /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
     pub packed: Option<Box<Packed>>,

@@ -242,6 +242,33 @@ fn the_third_try_of_a_block_wins_though_it_changes_an_indexed_column() {
     }
 }
 
+/// Its first two tries lose at the `FOR UPDATE`, so no rehearsal has made an entry in the index.
+#[test]
+fn the_third_try_wins_though_no_earlier_one_came_to_its_indexed_write() {
+    let mut it = Sessions::start(&FAR_APART.replace("200", "40"), "B", &["BOTH", "B"]);
+    let session = it.open("B", 0);
+    assert_eq!(it.ask(session, "CREATE INDEX ON pools (free)"), "CREATE INDEX");
+    it.keep_changing("A", "BOTH");
+    it.keep_changing("B", "B");
+    it.pass(millis(500));
+    let mut staged = 0;
+    for block in 0..8 {
+        let mut reached = Vec::new();
+        let mut commits = |attempt: u64| {
+            it.ask(session, &format!("BEGIN; SELECT free /* {block} */ FROM pools {}", row("BOTH")));
+            // The second try loses since it locks another row than the first.
+            let owner = if attempt == 0 { "BOTH" } else { "B" };
+            let locked = it.ask(session, &format!("SELECT free FROM pools {} FOR UPDATE", row(owner)));
+            reached.push(!locked.contains("40001"));
+            it.ask(session, &add_one("B"));
+            it.ask(session, "COMMIT") == "COMMIT"
+        };
+        assert!((0..3).any(&mut commits), "block {block} has lost three times: {reached:?}");
+        staged += usize::from(reached == [false, false, true]);
+    }
+    assert!(staged > 0, "no block has lost twice at its FOR UPDATE");
+}
+
 /// The second block may queue for less time than the last try's lease may last, as one that has queued for long may.
 #[test]
 fn a_last_try_is_not_overtaken_by_a_retry_that_cannot_wait_for_all_its_lease() {

@@ -260,6 +260,10 @@ impl Table {
         }
     }
 
+    pub fn indexes_with_entries(&self) -> impl Iterator<Item = TableId> {
+        self.indexes.iter().filter(|index| index.rule.is_none()).map(|index| index.id)
+    }
+
     /// A number that it keeps for life.
     pub fn oid_serial(&self) -> u32 {
         self.first_serial.unwrap_or(self.id.serial)

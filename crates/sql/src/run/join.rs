@@ -105,7 +105,7 @@ impl<'run> Machine<'run> {
         let mut left = wanted;
         self.scan(&Reading { scan, filter, direction: input.direction, writing: false }, wanted, &mut |machine, key| {
             if input.for_update {
-                machine.access.note_for_update(key);
+                machine.access.note_for_update(key, &mut scan.table.indexes_with_entries());
             }
             let count = follow(machine, left)?;
             left = if scan.limits_each_range { left } else { left.saturating_sub(count) };

@@ -154,7 +154,7 @@ impl<'run> Machine<'run> {
             Source::Table(scan) => {
                 self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, key| {
                     if select.for_update {
-                        machine.access.note_for_update(key);
+                        machine.access.note_for_update(key, &mut scan.table.indexes_with_entries());
                     }
                     visit(machine)
                 })
