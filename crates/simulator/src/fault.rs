@@ -106,9 +106,11 @@ impl Simulation {
             Fault::Pause(node) => {
                 if let Some(process) = &mut self.machine_mut(node).process {
                     process.backlog.get_or_insert_default();
+                    self.network.paused_at.entry(node).or_insert(self.now);
                 }
             }
             Fault::Resume(node) => {
+                self.network.note_resumed(node, self.now);
                 let backlog = self.machine_mut(node).process.as_mut().and_then(|process| process.backlog.take());
                 backlog.into_iter().flatten().for_each(|task| self.assign(node, Duration::ZERO, task));
             }

@@ -40,6 +40,9 @@ pub struct Network {
     pub lines: Lines,
     /// When the last message arrives that was repeated or held back.
     pub stragglers_until: Duration,
+    /// Since when each paused node has left its messages unread.
+    pub paused_at: BTreeMap<NodeId, Duration>,
+    longest_pauses: BTreeMap<SiteId, Duration>,
     tap: Option<Tap>,
     drops_detours: bool,
     /// When the last message on each link arrives.
@@ -110,6 +113,17 @@ impl Network {
     pub fn longest_round_trip(&self, site: SiteId, peer: SiteId) -> Duration {
         let links = self.longest_delays.iter().filter(|((ends, _), _)| [[site, peer], [peer, site]].contains(ends));
         links.map(|(_, delay)| delay).sum()
+    }
+
+    /// No message from `site` to `peer` has spent longer than this on the links and at a paused node.
+    pub fn longest_trip(&self, site: SiteId, peer: SiteId) -> Duration {
+        let links = self.longest_delays.iter().filter(|((ends, _), _)| *ends == [site, peer]);
+        links.map(|((_, [_, to]), &delay)| delay + self.longest_pauses.get(to).copied().unwrap_or_default()).sum()
+    }
+
+    pub(crate) fn note_resumed(&mut self, node: NodeId, now: Duration) {
+        let longest = self.longest_pauses.entry(node.site).or_default();
+        *longest = self.paused_at.remove(&node).map_or(*longest, |since| (now - since).max(*longest));
     }
 
     fn note_delay(&mut self, from: NodeId, to: NodeId, message: &Message, delay: Duration) {

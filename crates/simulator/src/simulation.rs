@@ -237,6 +237,7 @@ impl Simulation {
                     &Vec::from_iter(self.mix.plans().chain(on_the_way).map(|plan| &**plan)),
                     remains.as_ref(),
                     clock_error,
+                    |site, peer| self.network.longest_trip(site, peer),
                     &mut self.coverage,
                 )?;
             }

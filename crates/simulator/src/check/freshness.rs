@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Placement, Position};
+use tidemark_base::{NodeId, Placement, Plan, Position, SiteId};
 use tidemark_core::Freshness;
 
 use super::{Violation, ensure};
@@ -11,6 +11,8 @@ use crate::history::History;
 
 /// Lags are exact to the microsecond, but drift is not.
 const ROUNDING: Duration = Duration::from_millis(1);
+/// A site rounds another's lead up by as much as this.
+const LEAD_STEP: Duration = Duration::from_millis(10);
 
 /// What any transaction, with or without writes, was told about its view.
 struct Claim {
@@ -59,6 +61,32 @@ pub fn check(history: &History, placement: &Placement, clock_error: Duration) ->
         claims.push(Claim { node, began, noted: began, freshness, position, lag, time_lead });
     }
     claims.iter().try_for_each(|claim| check_claim(claim, &acknowledged, placement, clock_error + ROUNDING))
+}
+
+/// A lag may allow for a writer's time being ahead, but for no more than the clocks and the slowest way to a writer explain.
+pub fn check_leads(
+    history: &History,
+    plans: &[&Plan],
+    clock_error: Duration,
+    longest_trip: impl Fn(SiteId, SiteId) -> Duration,
+) -> Result<(), Violation> {
+    let placement = &plans[0].placement;
+    // A node that has started with a file that lacks a site has no planned round trip to it.
+    let planned = |ends: [SiteId; 2]| {
+        let is_known = plans.iter().all(|plan| ends.iter().all(|&site| plan.placement.has_site(site)));
+        if is_known { plans[0].round_trip(ends[0], ends[1]) } else { Duration::ZERO }
+    };
+    for &crate::Read { node, began, time_lead, .. } in history.reads.iter().filter(|it| !it.time_lead.is_zero()) {
+        let excess = |peer| longest_trip(node.site, peer).saturating_sub(planned([node.site, peer]) / 2);
+        let explained = clock_error + placement.sites().map(excess).max().unwrap_or_default();
+        ensure!(
+            time_lead <= explained + LEAD_STEP,
+            Freshness,
+            "the lag of a read on {} at {began:?} allowed for a lead of {time_lead:?}, where {explained:?} was possible",
+            placement.node_name(node)
+        );
+    }
+    Ok(())
 }
 
 fn check_claim(

@@ -17,7 +17,7 @@ use std::fmt;
 use std::time::Duration;
 
 pub(crate) use members::Members;
-use tidemark_base::Plan;
+use tidemark_base::{Plan, SiteId};
 
 use crate::coverage::Coverage;
 use crate::history::History;
@@ -101,11 +101,13 @@ pub(crate) fn history(
     plans: &[&Plan],
     remains: Option<&Remains>,
     clock_error: Duration,
+    longest_trip: impl Fn(SiteId, SiteId) -> Duration,
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
     let placements = &Vec::from_iter(plans.iter().map(|plan| &plan.placement));
     effects::check(history, coverage)?;
     replay::check(history, placements, remains, clock_error, coverage)?;
     freshness::check(history, placements[0], clock_error)?;
+    freshness::check_leads(history, plans, clock_error, longest_trip)?;
     replaced_rows::check(history, plans, remains)
 }
