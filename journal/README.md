@@ -115,6 +115,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Checking witnesses, the standby, the short path and the planner together](checking-carry-and-the-standby.md)
 - [Checking the control log, lost ports and the standby](checking-the-control-log.md)
 - [Checking whole restarts, relays' tags and who may save](checking-restarts-and-backups.md)
+- [Checking freshness as a rule, and streams on bad lines](checking-freshness-and-bad-lines.md)
 - [Checking bookings, indexes and COPY in format 12](checking-format-12.md)
 - [Checking what clients are told](checking-what-clients-are-told.md)
 - [Changed tests, judged](changed-tests-judged.md)

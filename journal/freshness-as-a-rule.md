@@ -69,7 +69,7 @@ Vouches have no date there, so `"carry"` keeps its old gap until `tidemark upgra
 | **The same, less half of the planned round trip** | Zero where clocks and links are as planned. The leader logs it, so every node has it, and it applies only to reads of that writer's rows. |
 
 What is left: a ping that is quicker than half of the round trip, three pings after a jump, and 10 ms of noise. A slow uplink cannot be told from a fast partner, and now overstates the lag.
-So the simulator's check that no lag is overstated leaves out that allowance, which a script checks instead.
+So the simulator's check that no lag is overstated leaves out that allowance, and [bounds it separately](checking-freshness-and-bad-lines.md#the-changed-tests).
 
 ## The model
 
