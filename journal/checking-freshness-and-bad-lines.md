@@ -13,7 +13,10 @@ a whole restart, a cut link, partitions, links that are 300 or 1,100 ms slow one
 | A lazy copy, one lane, two lanes and `"carry"`, from plain writes, blocks, writes that change nothing and `max_lag = 0` | 2,481 | 0 |
 | Seven more, also from failing writes and `FOR UPDATE`. A new summary is read every 6 s, and A's leader is stopped or killed, or A restarts, just after `apply` has changed its cover. | 7,709 | 0 |
 | Three in format 11 with right clocks, where two of each port's three nodes had left the real `9dc97aed` | 3,480 | 0 |
-| The control, with `allow_stale` | 172 | 139 |
+| One more with two lanes, at `97eae474` | 945 | 0 |
+| Controls with `allow_stale`: a lazy copy, two lanes and `"carry"` | 385 | 264 |
+
+The control with one lane missed none of 102. There B's copy is eager, and its fences keep it fresh by themselves. So that shape says nothing of leases.
 
 `bad_lines.py` overlaps thin lines, slow handshakes, jitter, cuts and a holder's failovers, with 1 MiB of stream kept. Two runs, one with TLS, had no gap in 2,389 looks, and one reseed each. All copies caught up within a second.
 Its control showed its planted gap. That run had 11 reseeds, and caught up too.
@@ -52,5 +55,5 @@ The new bound failed twice in its first 1,000 seeds. Both were true overstatemen
 
 Both cost only time, and were seen only in the simulator.
 
-- In seed 785001444, at `4bfca49d`, a block loses three times, starting 0.2 s after its site has restarted. Its retry's COMMIT had to wait for the next tick, which ended its lease. Why it had to was not traced.
+- In seed 785001444, also after `b3349b9d`, a block loses three times, starting 0.2 s after its site has restarted. Its retry's COMMIT had to wait for the next tick, which ended its lease. Why it had to was not traced.
 - In the script of a run that holds keys, that run is refused at its own 2 s timeout after 3 of 24 delays. They are 58 ms apart, and 230 long computations are queued beside it.

@@ -4,7 +4,7 @@ A's wall clock is a second ahead. A replans a berth, sells sailings out, counts 
 plain bookings. As each answer comes, B looks from a transaction that can write, in one of several forms. What B reads comes and goes,
 so A's cover keeps changing. Meanwhile leaders are killed, paused and stopped, A restarts as a whole, links are cut or slow, and files are applied.
 SHAPE is lazy, one_lane, two_lanes or carry. With --from the cluster begins in that release, and only some nodes leave it.
-With --control the tables are under `allow_stale`, and the check must fail.
+With --control the tables are under `allow_stale`, and the check must fail, except with one_lane, where fences keep B's copy fresh.
 """
 
 import collections
