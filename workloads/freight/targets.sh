@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the cases in docs/performance.md, one line each. With no arguments, all of them.
+# Measures the cases in docs/performance.md and journal/earlier-builds.md, one line each. With no arguments, all of them.
 # Anything in FLAGS goes to `tidemark bench`.
 set -u
 here=$(dirname "$0")
