@@ -2,6 +2,7 @@
 
 Independent reviews of `d253b174` listed scripts, what the journal left open (J), what the manual excused (L), and leads. This is where each stands.
 A lead that is not here has not been reached. Where two rows name one item, each speaks of its own part.
+Faults that were found and fixed since `9dc97aed` are only in [bugs](bugs).
 
 | item | state | evidence, or what it is |
 | --- | --- | --- |
@@ -12,7 +13,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | restore_until_gives_ids_again, L12 | fixed | its script (3 sites, falling sequence, setval, DROP, later site) |
 | design 1 (one rule) | fixed in part | status_calls_saved_what_restore_refuses: a site's status goes by the restore's `Inventory::thread`. The cross-site `cover_former_owners` is not in it |
 | design 2, J24 | fixed | damaged_base_blocks_restore_from_sound_one: part, manifest, pruning, retire |
-| J23, L14 (copies) | fixed in part | copy_saves_over_backup_of_stopped_cluster. An up-to-date copy cannot be told from a move; a whole-disk clone is not noticed |
+| J23, L14 (copies) | fixed in part | copy_saves_over_backup_of_stopped_cluster, started_copy_saves_in_clusters_place. An exact clone is not noticed: see the README |
 | J33 | fixed for URL | two_restores_give_one_version. FOLDER is open: two_restores_of_folder_give_one_version |
 | L16 | fixed | earlier; retire_leaves_encrypted_rows_in_the_clear says OK |
 | J26 | fixed | earlier; by reading, `--check` says "undamaged, but incomplete" |
@@ -30,8 +31,8 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | failover_to_older_file_stops_backup | fixed | its script. The log carries backup, await_holders, late_tables, outages, lanes, fences, leave_behind; only backup was tested across a failover |
 | feed_by_seq_skips_changes_of_new_history | fixed | its script; a_cursor_notices_that_the_data_folder_was_put_back_from_a_copy |
 | feed_consumer_drifts_after_column_changes | fixed | its script; a_cursor_ends_with_a_change_of_columns_that_changes_what_rows_read_as |
-| L4 | fixed for cursors and a seq past the end; no fix possible for a seq that the new history has passed, while a bare seq is taken | feed_by_seq_misses_what_takes_no_number (open.txt), argument in its journal entry |
-| L6 | fixed for cursors; open for a bare seq | feed_by_seq_misses_what_takes_no_number (open.txt); two designs in its entry, neither built |
+| L4 | fixed | A bare `seq` is refused: [its entry](bugs/feed_by_seq_misses_what_takes_no_number.md) |
+| L6 | fixed | A bare `seq` is refused: [its entry](bugs/feed_by_seq_misses_what_takes_no_number.md) |
 | one_role_takes_all_spill_files | fixed | its script; a_user_that_takes_all_that_it_can_leaves_some_to_another |
 | company_certificate_makes_every_password_wrong | fixed | its script |
 | company_certificate_shuts_tools_out (new) | fixed | its script |
@@ -187,7 +188,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | restore_keeps_hole_of_imported_key | fixed | its script: the restore of a folder finds the crossings in the rows |
 | block_inherits_compare_and_sets_lease | fixed | Its script |
 | group_row_version_misses_other_members_deletion | fixed | Its script. A deletion fences a key that inserts read |
-| feed_by_seq_misses_what_takes_no_number, L6 for a bare seq | no fix possible | The same call is right for one consumer and wrong for another; argument in its entry. Script stays in open.txt |
+| feed_by_seq_misses_what_takes_no_number, L6 for a bare seq | fixed | A bare `seq` is refused: [its entry](bugs/feed_by_seq_misses_what_takes_no_number.md) |
 | plain_booking_waits_after_one_lookup | fixed | Its script, and late_rows.rs. About eight bookings still wait, for the asking port only |
 | near_booking_waits_for_far_port | fixed for unchanged rows | Its script. Open: near_booking_of_changed_row_waits_for_far_port |
 | late lane just after a failover | fixed | lanes/new_leaders.rs; the case of a table that has just become late is by reading, with no test |
@@ -207,7 +208,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | rotation_shows_healthy_sites_as_down | fixed | tests/defects/guards/rotation_shows_healthy_sites_as_down.py: DEFECT on a2fb9647, OK with the fix |
 | J13 | fixed | lying_node_stops_other_sites: claims need the writer's stamp (format 11, with certificates). A sibling is open: lying_node_stops_new_leader |
 | J3 | fixed | uncommitted_pieces_fill_memory: a holder bounds each writer's open pieces by its own budget (at least 320 MiB) |
-| L32 | open | Pieces and the false claim are fixed, as J3 and J13. Open: lying_node_stops_new_leader, and forged relays (README, no script). A larger writer now stalls a small holder's copies, where it overfilled it |
+| L32 | open | Pieces and the false claim are fixed, as J3 and J13. So are [forged relays](relayed-streams.md), with TLS. Open: lying_node_stops_new_leader. A larger writer now stalls a small holder's copies, where it overfilled it |
 | J54 | open | Not worked on. The reseed's overflow costs only time; the slow joins are speed work |
 | L41 | fixed | Earlier; promoted_session_needs_no_certificate was run again |
 | J57 | open | The promoted role is fixed (L41). Outside `deploy` there are no administrators' certificates, and a password alone cannot be enough: node_repeats_administrators_login.md. No script |
@@ -223,7 +224,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | L55 | no fix possible | A port that is cut off must go on serving reads, and no news of a revocation can reach it. By argument only |
 | each_limit_picks_other_rows_at_each_site, each_deletes_row_that_another_part_orphaned, each_picks_owner_by_clock_in_condition, each_computes_shared_random_value_at_each_site | fixed | their scripts |
 | view_computes_value_before_its_guard, function_on_view_does_not_narrow_owners | fixed | their scripts; the second only for a role that may read the view's tables |
-| J22, L51 | fixed in part | loop_fails_on_row_it_never_reaches is fixed; cursor_and_record_errors_differ and planned_constants_do_not_fail are open |
+| J22, L51 | fixed in part | loop_fails_on_row_it_never_reaches and cursor_and_record_errors_differ are fixed; planned_constants_do_not_fail is open |
 | next_heir_confirms_request_in_doubt | fixed | tests/defects/takeover/next_heir_confirms_request_in_doubt.py |
 | handed_over_request_repeats_after_groups_loss | fixed | tests/defects/takeover/handed_over_request_repeats_after_groups_loss.py |
 | backup_forgets_requests_known_by_receipt | fixed | tests/defects/backups/backup_forgets_requests_known_by_receipt.py |
@@ -232,7 +233,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | L17 and J63: an id in a parameter | fixed | tests/defects/sessions/id_in_parameter_comes_too_late.py. No fix possible for a client that waits before it binds: it has sent no id |
 | J63: 55T06 after a migration | not reproduced | tests/defects/sessions/repeat_differs_in_delivery_and_types.py passes before and after |
 | J35 | no fix possible | journal/bugs/other_block_is_told_it_committed.md: so far it is the same bytes as a true repeat |
-| repeat_gets_no_answer, the rest of L17 | open | cases 1 to 3 have no fix; longer kept answers were not attempted (journal/bugs/repeat_gets_no_answer.md). Still in open.txt and the README |
+| repeat_gets_no_answer, the rest of L17 | open | cases 1 to 3 have no fix; longer kept answers were not attempted (journal/bugs/repeat_gets_no_answer.md). Still in open.txt |
 | J15 | fixed | long_waits::those_that_come_later_do_not_overtake_it |
 | J16 | fixed | long_waits::those_among_them_that_need_no_other_site_commit: 60 s to 5 s. The 15 s still start anew in a queue that moves |
 | J17 | fixed | long_waits::changes_that_cannot_commit_give_each_other_no_more_time (within 4 s) |
@@ -241,7 +242,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | J7 | open | J16's fix also covers a wait for a stalled clock; its seeds were not rerun at their commits |
 | J9 | open | the check's mend was brought over from the shelved work; its seed was not rerun at its commit |
 | J10 | open | a --carry seed of the same look (960051550) is traced and fixed; seed 1766 was not rerun |
-| J11, J76, J49 | open | not tried. J49 has a README line and no script |
+| J11, J76, J49 | open | not tried. J49 has its own row |
 | J72 | open | the simulator now gathers only once the heir's leader has a view; its seeds were not rerun |
 | J73 | fixed | the check's error; --retire 960030999 fails on the shelved work and passes there with the mend |
 | J74, the 28 seeds | open | all 28 repeat on the shelved work. 14 are traced and pass there with fixes; 14 cost only time: journal/last-seeds.md |
@@ -261,7 +262,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | L9, J39 | fixed | unit test all_the_other_sites_decide_in_place_of_an_only_voter_that_is_lost; never staged on a real old folder |
 | L37, J43 | not reproduced; rest no fix possible | joining_site_is_lost_too_at_switch.py: naming both sites ends it. With fewer than half left: argued in removal_waits_for_joining_site.md |
 | J51 | not reproduced | two deployed operator folders, with and without an undo (two_joining_sites_get_one_id.md) |
-| J21 | no fix possible | argument in lost_port_raises_numbers.md; P22, P29, P30 have their old words; expected failure in open.txt and README |
+| J21 | no fix possible | argument in lost_port_raises_numbers.md; P22, P29, P30 have their old words; expected failure in open.txt |
 | L54, L56 | no fix possible | journal/what-no-design-survives.md |
 | J42 | not reproduced | idle_site_and_its_remover_are_lost.py: naming both retires them, with all rows |
 | J8 | open | not traced; its seed holds only at 7c3033ae |
@@ -338,7 +339,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | each_moves_rows_by_cast_of_owner, each_reads_feed_of_written_table, each_samples_by_clock_without_limit, each_samples_by_clock_from_outer_query, each_refuses_ranking_beside_now, each_draws_shared_id_at_each_site | fixed | their scripts |
 | load_cannot_move_sequence_at_plain_site, load_sends_children_before_parents, load_stores_blank_lines_of_one_column | fixed | their scripts |
 | set_config_in_with_is_dropped_in_silence, aggregates_and_empty_paths_differ, failed_portal_takes_back_earlier_answer | fixed | their scripts |
-| float_prints_other_last_digit, view_only_role_is_refused_for_port | open | their scripts; no fix built |
+| float_prints_other_last_digit, view_only_role_is_refused_for_port | fixed in part | The floats are fixed. The refusal stays, and is wider, as the price of closing hidden_row_that_names_absent_port_shows |
 | seeds 970001908, 970002298 and 970004534 | open | last-seeds.md; they cost only time |
 | J5, J38 | open | Reproduced with three nodes on one core (journal/overload-on-one-core.md). Four causes fixed: free_rows_hold_the_clock, refusals_starve_accepted_work, overloaded_leader_hands_over, starved_probe_refuses_request (unit tests). It recovers in 2 to 6 s. Left: overloaded_site_gets_others_refused, in open.txt |
 | J40, J41, J50 | open | 55T01 and 55T02 with no fault were reproduced under overload: overloaded_site_gets_others_refused. The first setups were not rerun |
@@ -354,7 +355,7 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | backup_without_slow_port_fails | fixed | script of that name; the last attempt leaves out a moving copy |
 | closed_table_gaps | fixed | unfinished_restore_takes_writes.py |
 | time_amid_ddl_holds_whole_history | fixed | script of that name |
-| request_repeats_on_rows_from_format_10 | no fix possible | no survivor has the id in format 10; script in open.txt |
+| request_repeats_on_rows_from_format_10 | fixed, but for the first day after a migration | [its entry](bugs/request_repeats_on_rows_from_format_10.md) |
 | second_loss_drops_first_ports_backup | fixed | tests/defects/backups/second_loss_drops_first_ports_backup.py; see journal/bugs/second_loss_drops_first_ports_backup.md |
 | second_loss_leaves_out_first_ports_ids | fixed | tests/defects/backups/second_loss_leaves_out_first_ports_ids.py; see journal/bugs/second_loss_leaves_out_first_ports_ids.md |
 | late_last_writes_are_left_out | fixed | tests/defects/backups/late_last_writes_are_left_out.py; see journal/bugs/late_last_writes_are_left_out.md |
@@ -394,28 +395,28 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | version_repeats_when_row_changes_owner | fixed | its script; from format 11 |
 | feed_key_is_not_later_primary_key | fixed | its script, and later_key_differs_from_declared_key; from format 11. A corner for readers from 0 or a seq is added to feed_by_seq_misses_what_takes_no_number |
 | jdbc_splits_request_from_its_id | fixed | its script, for simple mode: queries within 1 s behind a refused id are refused |
-| jdbc_batch_outruns_its_id | no fix possible | expected failure; the traffic equals one request with an id and others with none |
-| given_id_repeats_version_at_other_owner | open | expected failure; a site cannot know another's deleted versions. The case within one site was not built |
+| jdbc_batch_outruns_its_id | fixed in part | [its entry](bugs/jdbc_batch_outruns_its_id.md); the README has the forms that are left |
+| given_id_repeats_version_at_other_owner | fixed | `_version` is refused while the option is on, and raised after it: [its entry](bugs/given_id_repeats_version_at_other_owner.md) |
 | scope_lifts_what_view_and_definer_guard | fixed | its script; 42501 |
 | conflict_target_and_sequence_pass_unchecked | fixed | its script, and a_finished_portal_keeps_the_tag_of_its_command |
 | dump_makes_second_identity_of_owned_sequence, sequence_owned_across_schemas_spoils_dump, pg_dump_refuses_union_view_after_added_column | fixed | their scripts |
 | seed 980004668 | fixed | the check's error: check_keeps_write_that_only_undone_copy_got |
 | leads: `import` of the highest int4 id exhausts the sequence; a dumped counter after INCREMENT and MAXVALUE were changed | open | each seen by an independent test of clients, with no script |
 | two_right_statements_are_refused (J65) | fixed | its script, schema_changes_under_open_cursor.py, sessions/early_draws.rs |
-| each_samples_by_clock_in_other_shapes | fixed | its script, with four more shapes. Some shapes are left by reading, and are in the README |
+| each_samples_by_clock_in_other_shapes | fixed | its script, with four more shapes. All parts now read one time, which closes the rest |
 | refused_id_stops_shared_connection_for_good | fixed | its script |
 | other_request_at_member_is_told_it_ran | fixed | the same bug as long_request_takes_other_sites_id; its script passes with that fix |
-| cursor_and_record_errors_differ | open | its script. A renamed or a new table is now refused; the three uses of records are left |
-| hidden_row_that_names_absent_port_shows | open | new; its script; no fix built |
+| cursor_and_record_errors_differ | fixed | [its entry](bugs/cursor_and_record_errors_differ.md) |
+| hidden_row_that_names_absent_port_shows | fixed | [its entry](bugs/hidden_row_that_names_absent_port_shows.md) |
 | flat_union_of_64_is_too_complex | open | new; its script; no fix built |
 | new_copy_needs_validate_constraint, one_role_holds_memory_for_messages | open | their scripts; no new attempt |
 | lead: dumped counter after INCREMENT and MAXVALUE were changed | fixed | dumped_sequence_is_behind_after_new_increment.py |
-| `each` takes the clock through an argument or a column | fixed | each_takes_clock_at_second_hand.py. By reading, an owner through a UNION, a FULL JOIN, a window or recursion is left; see the README |
+| `each` takes the clock through an argument or a column | fixed | each_takes_clock_at_second_hand.py. All parts now read one time, which closes the other shapes |
 | lead: `import` of the highest int4 id exhausts the sequence | not a bug | it repeats, but no int4 follows that id, and the error says how to widen the sequence |
-| max_lag_zero_misses_write_behind_fast_clock | fixed, up to a transaction's first answer | its script |
-| later_query_misses_write_behind_fast_clock | open | its script; two fixes given up on paper |
+| max_lag_zero_misses_write_behind_fast_clock | fixed | its script, and later_query_misses_write_behind_fast_clock |
+| later_query_misses_write_behind_fast_clock | fixed | [its entry](bugs/later_query_misses_write_behind_fast_clock.md) |
 | exact_reader_misses_write_at_handover | fixed | its script |
-| exact_reader_misses_write_of_silent_writer | fixed, but for eager and carried copies | its script; `no_booking_misses_the_sell_out_of_a_silent_writer_whose_clock_is_ahead` |
+| exact_reader_misses_write_of_silent_writer | fixed | its script; eager and carried copies [from format 12](freshness-as-a-rule.md#what-replaced-the-clocks) |
 | slow_uplink_stops_plain_bookings | no fix possible | the argument in its journal entry |
 | fast_clock_moves_time_for_good | fixed | its script |
 | lock_holder_misses_earlier_holders_commit | fixed | its script |
@@ -430,14 +431,14 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | `rolled_back_standby_lacks_request_ids` (new) | fixed | Its script |
 | `unfilled_copy_keeps_out_backup` (new) | fixed | Its script, also with `url`. By reading, a copy with part of a fill or reseed still counts as torn, and keeps a backup's folder out |
 | `rolled_back_survivor_blocks_lost_ports_backup` (new) | fixed | Its script. A survivor that may have written the rows must still catch up |
-| `rolled_back_site_saves_no_more` (new, the rest of that) | open | Its script and journal entry. `status` reports it |
+| `rolled_back_site_saves_no_more` (new, the rest of that) | fixed | [its entry](bugs/rolled_back_site_saves_no_more.md) |
 | `feed_hides_change_of_key_before_its_commit` (was part of `feed_by_seq_misses_what_takes_no_number`) | fixed | Its script: DEFECT before, OK after |
-| The rest of `feed_by_seq_misses_what_takes_no_number` | open | Its journal entry: no fix is possible for columns and other histories. Nothing stored marks a change of key before format 11 |
+| The rest of `feed_by_seq_misses_what_takes_no_number` | fixed | A bare `seq` is refused: [its entry](bugs/feed_by_seq_misses_what_takes_no_number.md) |
 | `accepted_loss_stops_site_for_good` | open | No new attempt. Its journal entry has a failed one, and why a site cannot go on by itself |
 | `rotation_keeps_change_from_site` | open | Not attempted: it needs a new signed digest of the control log |
 | `retire_stops_at_array_foreign_key` (new) | fixed | Its script says OK |
 | `only_folder_is_taken_for_another` (new) | open | Not attempted. Script and journal entry |
-| `preview_promises_copy_that_is_empty` (new) | open | Not attempted. Script and journal entry |
+| `preview_promises_copy_that_is_empty` (new) | fixed | [its entry](bugs/preview_promises_copy_that_is_empty.md) |
 | old_id_is_confirmed_without_its_rows | fixed | its script, which fails without the fix |
 | lost_heir_keeps_out_rest_of_table | fixed | its script, which fails without the fix |
 | retire_opens_orphans | fixed | its script, which fails without the fix |
@@ -454,15 +455,15 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | accept_from_other_folder_undoes_deletion | fixed | its script; the other folder is refused |
 | manual_restores_node_into_wrong_folder | fixed | the manual; its script follows it |
 | backup_prefers_dropped_copy (04c2e82b) | fixed | a simulator test in dropped_copies.rs, which fails with the change taken out |
-| forked_copies_keep_out_saved_writes | open | script in open.txt; continuing the copy mixed the two histories |
-| an id without provenance at an heir with a node of d253b174, or beside a copy that lags since before that id | open | by reading, no script; "Left" in old_id_is_confirmed_without_its_rows.md |
-| a folder backup made by an heir that had loaded part of a table | open | by reading, no script; the rest is left out and its ids stay in doubt |
+| forked_copies_keep_out_saved_writes | fixed by a refusal | [its entry](bugs/forked_copies_keep_out_saved_writes.md) |
+| an id without provenance at an heir with a node of d253b174, or beside a copy that lags since before that id | fixed in part | `retire` refuses format 10. The lagging copy is open, by reading: "Left" in old_id_is_confirmed_without_its_rows.md |
+| a folder backup made by an heir that had loaded part of a table | fixed by a refusal | [its entry](bugs/heirs_folder_lacks_rows_yet_to_be_loaded.md) |
 | third_try_is_refused_at_busy_site | fixed | its script; simulator `a_long_last_try_that_holds_up_many_commits_without_the_site` |
 | caught_error_costs_block_its_turn | fixed | its script |
 | long_block_turn_misses_its_row | fixed | its script |
 | given_id_repeats_version_at_other_owner, within a site or at a holder | fixed | `given_id_ignores_known_deletion.py` |
-| given_id_repeats_version_at_other_owner, at a site with no copy or cut off | no fix possible | its journal entry; its script still fails |
-| given_id_repeats_version_at_other_owner, from a sequence after the option is off, or across unequal floors | open | by reading; its journal entry |
+| given_id_repeats_version_at_other_owner, at a site with no copy or cut off | fixed | `_version` is refused while the option is on, and raised after it: [its entry](bugs/given_id_repeats_version_at_other_owner.md) |
+| given_id_repeats_version_at_other_owner, from a sequence after the option is off, or across unequal floors | not checked again | the rise of the versions may close it; not staged |
 | long_request_takes_other_sites_id (also other_request_at_member_is_told_it_ran) | fixed | its script |
 | rewrite_lowers_versions_of_long_insert | fixed | its script |
 | early_repeat_of_block_commits_as_sold_out | fixed | its script |
@@ -474,4 +475,5 @@ A lead that is not here has not been reached. Where two rows name one item, each
 | retire_turns_off_accepts_ids, fruitless_block_commits_under_used_id | fixed | their scripts |
 | retired_port_sells_after_rotation | fixed | its script |
 | rolled_back_holder_keeps_out_saved_writes, each_takes_owner_from_clock_in_from | fixed | their scripts |
-| each_refuses_price_as_of_now | open | its script; a regression |
+| each_refuses_price_as_of_now | fixed | [its entry](bugs/each_refuses_price_as_of_now.md) |
+| copy_refuses_bad_option_with_other_code | open | [its entry](bugs/copy_refuses_bad_option_with_other_code.md) |
