@@ -15,5 +15,7 @@ Refusing every unknown id for a day would stop all of the port's applications. L
 until it is a day old or the operator passes `--give-up-request-ids`. Such a backup does not name its format, so one of format 11 in which no absent site had used an id is refused too.
 
 **What is left:** a request that ran in format 10 still has no receipt after the migration. If its port is lost within a day of it, a new backup has the write and no id. Nothing that is stored tells such a write from one that had no id.
+A refusal is possible: each site notes the tick at which it left format 10, `tidemark.schema_state` gives that to the manifest, and `restore` waits until a day after it.
+That was drafted and not built. It adds a field to the replicated state, which a member of 9dc97aed would lack, and there was no time to check that.
 
 **Test:** `request_repeats_on_rows_from_format_10.py`.
