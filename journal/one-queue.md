@@ -33,4 +33,16 @@ only test of its program. It used two cores on average, and now has a weight of 
 ## A first trial
 
 It ran on 11 cores, without weights, while other builds kept the machine's load between 50 and 130. It was stopped after 1,776 of the 2,350 tests, none of which had failed.
-The first `times.txt` came from it. Such a load lengthens a test more than it adds to its CPU time, so it understates weights: refresh the file on a quiet machine.
+The first `times.txt` came from it. Such a load lengthens a test more than it adds to its CPU time, so it understates weights.
+
+## Whole runs
+
+Each is `.ci/run` in a fresh clone on 32 cores, with Debian's packages installed already. Times are in seconds.
+
+| run | build and lints | queue | alone | all | tests |
+| --- | --- | --- | --- | --- | --- |
+| `b1b06e65`, beside other builds, with the first `times.txt` | 344 | 689 | 232 | 1,265 | 3 of 2,423 failed: two tests that were out of date, and [a bug](bugs/last_try_lacks_fence_of_index.md) |
+| `3da600f3`, on a quiet machine, with that run's times | 251 | 472 | 235 | **958** | all 2,431 passed |
+
+In the first, the next release's build had no line in `times.txt`. It started late, and ran for three minutes after all else. It now starts first, and is still the queue's longest job, at 465 s.
+So that build is what to shorten next. The whole takes 325 minutes of CPU, or ten on 32 cores. A run on two cores has not been tried.
