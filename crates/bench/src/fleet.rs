@@ -78,7 +78,9 @@ impl Fleet {
             let (freight, traffic) = (freight.clone(), traffic.clone());
             let (protocol, answer_timeout) = (endpoints.protocol, Duration::from_secs(options.timeout));
             let Options { every_receipt, request_ids, .. } = *options;
-            let setup = Setup { freight, traffic, protocol, answer_timeout, every_receipt, request_ids, parts, seed };
+            let pause = Duration::from_secs_f64(options.pause / 1e3);
+            let setup =
+                Setup { pause, freight, traffic, protocol, answer_timeout, every_receipt, request_ids, parts, seed };
             workers.push(Worker::start(&setup).await?);
         }
         Ok(Self { workers, terminals })

@@ -71,6 +71,9 @@ pub struct Options {
     /// How bookings are sent
     #[arg(long, value_enum, default_value_t)]
     pub style: Style,
+    /// Milliseconds that a terminal pauses before each statement that follows a BEGIN, as an application that has work to do
+    #[arg(long, value_name = "MS", default_value = "0", value_parser = amount)]
+    pub pause: f64,
     /// Ask for the position of every write and what it waited for, instead of one in 32. The counts of stale plans and
     /// of local writes are then exact, and the servers have one more query to answer for each write
     #[arg(long)]

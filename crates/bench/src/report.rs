@@ -17,12 +17,17 @@ use crate::worker::messages::Schedule;
 
 /// A booking this quick waited for no other port.
 const LOCAL: Duration = Duration::from_millis(10);
+const VOYAGES_LISTED: usize = 5;
 
 #[derive(Serialize)]
 pub struct Report {
     pub rate: f64,
     pub overall: Summary,
     pub kinds: BTreeMap<Kind, Summary>,
+    /// The bookings of each port's hottest row, and all the others.
+    pub first_voyage: Summary,
+    pub other_voyages: Summary,
+    pub refused_by_voyage: BTreeMap<i64, u64>,
     pub ports: BTreeMap<String, Port>,
     /// The port with the highest booking p99, or, of several where that is endless, the one where most bookings failed.
     pub worst_port: Option<String>,
@@ -110,6 +115,9 @@ impl Report {
             local_write_share,
             stale_plans: Some(StalePlans::find(freight, &logs)).filter(|plans| plans.bookings_judged > 0),
             kinds: all.kinds.iter().map(|(kind, tally)| (*kind, Summary::new(tally, schedule.seconds))).collect(),
+            first_voyage: Summary::new(&all.voyages[0], schedule.seconds),
+            other_voyages: Summary::new(&all.voyages[1], schedule.seconds),
+            refused_by_voyage: all.refused_by_voyage,
             worst_port: booking
                 .max_by(|(_, one), (_, other)| one.bookings.compare(&other.bookings))
                 .map(|(site, _)| site.clone()),
@@ -212,7 +220,14 @@ impl fmt::Display for Report {
             for (site, port) in &self.ports {
                 writeln!(out, "{site:10}{}{:>11}", port.bookings, port.write_gap_max)?;
             }
+            writeln!(out, "{:10}{}\n{:10}{}", "voyage 1", self.first_voyage, "the others", self.other_voyages)?;
             writeln!(out, "\nworst port       {worst}: {}", self.ports[worst].bookings.latency)?;
+        }
+        if !self.refused_by_voyage.is_empty() {
+            let first =
+                self.refused_by_voyage.iter().take(VOYAGES_LISTED).map(|(voyage, count)| format!("{voyage}: {count}"));
+            let rest: u64 = self.refused_by_voyage.values().skip(VOYAGES_LISTED).sum();
+            writeln!(out, "refused voyages  {}, later ones: {rest}", Vec::from_iter(first).join(", "))?;
         }
         if let Some(age) = &self.copy_age {
             writeln!(out, "age of copies    {age}")?;

@@ -37,6 +37,9 @@ pub struct Tally {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SiteTally {
     pub kinds: BTreeMap<Kind, Tally>,
+    /// The bookings again: those of the first voyage, which is the hottest, and those of all others.
+    pub voyages: [Tally; 2],
+    pub refused_by_voyage: BTreeMap<i64, u64>,
     pub start_lags: Durations,
     /// From the scheduled start to `53T01`.
     pub shed_latencies: Durations,
@@ -142,6 +145,10 @@ impl SiteTally {
     pub fn add(&mut self, other: &Self) {
         for (kind, tally) in &other.kinds {
             self.kinds.entry(*kind).or_default().add(tally);
+        }
+        self.voyages.iter_mut().zip(&other.voyages).for_each(|(tally, other)| tally.add(other));
+        for (&voyage, count) in &other.refused_by_voyage {
+            *self.refused_by_voyage.entry(voyage).or_default() += count;
         }
         self.shed_latencies.add(&other.shed_latencies);
         self.start_lags.add(&other.start_lags);

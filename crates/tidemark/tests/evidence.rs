@@ -93,6 +93,16 @@ fn bench_keeps_the_invariants_in_every_style_and_reports_from_receipts() {
             assert_eq!(run["kinds"][kind].is_object(), style == "mixed", "{style}: {run}");
         }
     }
+
+    // Even a booking that finds its slot taken has seven statements after its BEGIN.
+    let load = "--mix book=1 --rate 50 --terminals 60 --warmup 0 --seconds 1 --seed 1";
+    cluster.run(&format!("{bench} --no-load --style careful --pause 20 {load} --json out"));
+    let report: Value = serde_json::from_slice(&std::fs::read(cluster.path("out")).unwrap()).unwrap();
+    let run = &report["runs"][0];
+    assert!(run["kinds"]["book"]["p50"].as_f64().is_none_or(|median| median >= 140.0), "{run}");
+    let scheduled = |part: &Value| part["scheduled"].as_u64().unwrap();
+    let parts = [&run["first_voyage"], &run["other_voyages"]].map(scheduled);
+    assert!(!parts.contains(&0) && parts[0] + parts[1] == scheduled(&run["kinds"]["book"]), "{run}");
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Setup {
     pub traffic: Traffic,
     pub protocol: Protocol,
     pub answer_timeout: Duration,
+    /// Before each statement that follows a BEGIN.
+    pub pause: Duration,
     /// Whether to ask for the receipt of every write, and not only of a sample.
     pub every_receipt: bool,
     /// Whether every write has a request id.

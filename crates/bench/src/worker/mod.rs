@@ -21,7 +21,7 @@ use tokio::task::{JoinSet, LocalSet};
 use self::arrivals::Arrivals;
 use self::messages::{Order, Reply, Schedule, Setup, receive, send};
 use self::site::Site;
-use self::timer::Timer;
+use self::timer::{Pauses, Timer};
 use crate::tally::Second;
 
 /// How long answers may take once the load has ended. Later ones count as never.
@@ -43,7 +43,8 @@ async fn serve() -> Result<()> {
     let mut orders = BufReader::new(tokio::io::stdin());
     let setup: Setup = receive(&mut orders).await?;
     let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
-    let sites: Vec<_> = setup.parts.iter().map(|part| Site::new(&setup, part, &mut random)).collect();
+    let pauses = Rc::new(Pauses::new(setup.pause).context("cannot make a timer")?);
+    let sites: Vec<_> = setup.parts.iter().map(|part| Site::new(&setup, part, &pauses, &mut random)).collect();
     loop {
         match receive(&mut orders).await? {
             Order::Connect => {

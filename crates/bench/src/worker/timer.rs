@@ -5,12 +5,33 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::io::unix::AsyncFd;
+use tokio::sync::Mutex;
 
 pub struct Timer(AsyncFd<OwnedFd>);
+
+/// Any number of pauses of one length. They end in the order in which they began, so they can take turns with one timer.
+pub struct Pauses {
+    length: Duration,
+    timer: Mutex<Timer>,
+}
+
+impl Pauses {
+    pub fn new(length: Duration) -> io::Result<Self> {
+        Ok(Self { length, timer: Mutex::new(Timer::new()?) })
+    }
+
+    pub async fn take(&self) -> io::Result<()> {
+        if self.length.is_zero() {
+            return Ok(());
+        }
+        let end = Instant::now() + self.length;
+        self.timer.lock().await.sleep_until(end).await
+    }
+}
 
 impl Timer {
     #[allow(deprecated, reason = "its replacement is unsafe, and the flaw needs a descriptor that is not owned")]

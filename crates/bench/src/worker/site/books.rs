@@ -7,7 +7,7 @@ use tidemark_harness::Failure;
 
 use crate::freight::plans::{Booking, MachineTime, Replan};
 use crate::freight::transactions::{Kind, Route};
-use crate::tally::{BEAT, Second, SiteTally};
+use crate::tally::{BEAT, Second, SiteTally, Tally};
 
 pub struct Books {
     window: Range<Instant>,
@@ -33,8 +33,15 @@ impl Books {
         Self { window, tally: SiteTally::default(), completed: 0, refused: 0, booking_latencies: Vec::new() }
     }
 
-    pub fn scheduled(&mut self, kind: Kind, scheduled: Instant) {
-        self.tally.kinds.entry(kind).or_default().scheduled += u64::from(self.window.contains(&scheduled));
+    pub fn scheduled(&mut self, kind: Kind, route: Route, scheduled: Instant) {
+        let is_measured = self.window.contains(&scheduled);
+        self.tallies(kind, route).for_each(|tally| tally.scheduled += u64::from(is_measured));
+    }
+
+    /// Those that a transaction counts toward.
+    fn tallies(&mut self, kind: Kind, route: Route) -> impl Iterator<Item = &mut Tally> {
+        let by_voyage = (kind == Kind::Book).then(|| &mut self.tally.voyages[usize::from(route.voyage > 1)]);
+        by_voyage.into_iter().chain([self.tally.kinds.entry(kind).or_default()])
     }
 
     /// From now until it has ended, nobody knows whether it took effect.
@@ -45,15 +52,26 @@ impl Books {
         }
     }
 
-    pub fn ended(&mut self, kind: Kind, scheduled: Instant, retries: u64, result: &Result<String, Failure>) {
+    pub fn ended(
+        &mut self,
+        kind: Kind,
+        route: Route,
+        scheduled: Instant,
+        retries: u64,
+        result: &Result<String, Failure>,
+    ) {
         let (now, measured) = (Instant::now(), self.window.contains(&scheduled));
-        let tally = self.tally.kinds.entry(kind).or_default();
         if measured {
-            tally.retried += retries.min(1);
-            tally.retries += retries;
-            match result {
-                Ok(_) => tally.latencies.record(now - scheduled),
-                Err(failure) => *tally.refusals.entry(failure.code().to_owned()).or_default() += 1,
+            for tally in self.tallies(kind, route) {
+                tally.retried += retries.min(1);
+                tally.retries += retries;
+                match result {
+                    Ok(_) => tally.latencies.record(now - scheduled),
+                    Err(failure) => *tally.refusals.entry(failure.code().to_owned()).or_default() += 1,
+                }
+            }
+            if kind == Kind::Book && result.is_err() {
+                *self.tally.refused_by_voyage.entry(route.voyage).or_default() += 1;
             }
             if result.as_ref().is_err_and(|failure| failure.code() == "53T01") {
                 self.tally.shed_latencies.record(now - scheduled);
@@ -78,7 +96,7 @@ impl Books {
             self.booking_latencies.push(now - scheduled);
         }
         if self.window.contains(&now) {
-            tally.completed += 1;
+            self.tallies(kind, route).for_each(|tally| tally.completed += 1);
             if kind != Kind::Quote {
                 self.tally.write_beats.insert((now - self.window.start).div_duration_f64(BEAT) as u32);
             }

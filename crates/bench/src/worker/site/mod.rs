@@ -23,6 +23,7 @@ use self::books::{Books, Receipt};
 use self::request_id::RequestId;
 use self::sending::Sender;
 use super::messages::{Part, Schedule, Setup};
+use super::timer::Pauses;
 use crate::freight::plans::MachineTime;
 use crate::freight::transactions::{Generator, Kind, Transaction};
 use crate::tally::{Second, SiteTally};
@@ -44,6 +45,7 @@ pub struct Site {
     target: Target,
     protocol: Protocol,
     answer_timeout: Duration,
+    pauses: Rc<Pauses>,
     terminals: Vec<usize>,
     generator: Generator,
     /// Cleared once the server turns out not to be Tidemark.
@@ -75,13 +77,14 @@ struct Job {
 }
 
 impl Site {
-    pub fn new(setup: &Setup, part: &Part, random: &mut ChaCha8Rng) -> Rc<Self> {
+    pub fn new(setup: &Setup, part: &Part, pauses: &Rc<Pauses>, random: &mut ChaCha8Rng) -> Rc<Self> {
         Rc::new(Self {
             name: part.site.clone(),
             share: part.share,
             target: part.target.clone(),
             protocol: setup.protocol,
             answer_timeout: setup.answer_timeout,
+            pauses: pauses.clone(),
             terminals: part.terminals.clone(),
             generator: Generator::new(&setup.freight, &part.site, &setup.traffic)
                 .expect("only a site with work gets terminals"),
@@ -124,7 +127,7 @@ impl Site {
     pub fn arrive(self: &Rc<Self>, scheduled: Instant, random: &mut ChaCha8Rng) {
         let job = Job { scheduled, transaction: self.generator.draw(random) };
         let state = &mut *self.state.borrow_mut();
-        state.books.scheduled(self.kind(&job), scheduled);
+        state.books.scheduled(self.kind(&job), job.transaction.route, scheduled);
         while state.tasks.try_join_next().map(|ended| ended.expect("no terminal panics")).is_some() {}
         while !state.idle.is_empty() {
             let terminal = state.idle.swap_remove(state.random.random_range(0..state.idle.len()));
@@ -175,7 +178,7 @@ impl Site {
             result = Sender { id, ..self.sender(&mut terminal.connection) }.attempt(&job.transaction).await;
         }
         let exchange = sent..MachineTime::now();
-        self.state.borrow_mut().books.ended(kind, job.scheduled, retries, &result);
+        self.state.borrow_mut().books.ended(kind, job.transaction.route, job.scheduled, retries, &result);
 
         let result = match result {
             Ok(_) if !self.is_sampled(kind) => Ok(()),
@@ -197,6 +200,7 @@ impl Site {
             generator: &self.generator,
             protocol: self.protocol,
             answer_timeout: self.answer_timeout,
+            pauses: &self.pauses,
             id: None,
         }
     }

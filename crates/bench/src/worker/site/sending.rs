@@ -8,6 +8,7 @@ use tidemark_harness::{Answer, Connection, Failure, Protocol};
 use super::request_id::{self, RequestId};
 use crate::freight::stepwise::{self, Exchange, Step};
 use crate::freight::transactions::{Generator, Kind, Transaction};
+use crate::worker::timer::Pauses;
 
 pub struct Sender<'a> {
     pub connection: &'a mut Connection,
@@ -15,6 +16,7 @@ pub struct Sender<'a> {
     pub protocol: Protocol,
     /// For each exchange.
     pub answer_timeout: Duration,
+    pub pauses: &'a Pauses,
     /// Of the transaction that it sends.
     pub id: Option<RequestId>,
 }
@@ -67,6 +69,9 @@ impl Sender<'_> {
 impl Exchange for Sender<'_> {
     async fn run(&mut self, step: Step, parameters: &[i64]) -> Result<Answer, Failure> {
         let (_, text) = self.generator.steps.iter().find(|(known, _)| *known == step).expect("the style has this step");
+        if step != Step::Begin {
+            self.pauses.take().await?;
+        }
         self.add(step.name(), text, parameters)?;
         if let Some(id) = self.id.filter(|_| step == Step::Begin) {
             self.add("", request_id::FOR_BLOCK, [id])?;
