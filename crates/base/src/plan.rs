@@ -18,6 +18,8 @@ pub struct Plan {
     pub relays: BTreeMap<(SiteId, SiteId), Vec<SiteId>>,
     /// By a site's index: how far its clock should trail wall time when all is well.
     pub lags: Vec<Duration>,
+    /// The sites in the order in which their late clocks stop for exact reads. If it is empty, that is the placement's order.
+    pub stops: Vec<SiteId>,
     pub settings: Settings,
     /// Only drivers read these. A plan that is not for real nodes has none.
     pub addresses: BTreeMap<NodeId, NodeAddresses>,
@@ -50,6 +52,7 @@ impl Plan {
             round_trips,
             relays,
             lags,
+            stops: self.stops.clone(),
             settings: self.settings.clone(),
             addresses: self.addresses.clone(),
         }
@@ -146,6 +149,15 @@ impl Plan {
         links.sort_unstable();
         let usual = links.get(links.len() * 3 / 4).copied().unwrap_or_default();
         links.into_iter().rfind(|&link| link <= usual * 3 / 2).unwrap_or_default()
+    }
+
+    /// By a site's index: its place among the [stops](Self::stops). Sites that those do not name come last.
+    pub fn places_of_stops(&self) -> Vec<usize> {
+        let mut sites = Vec::from_iter(self.placement.sites());
+        sites.sort_by_cached_key(|site| self.stops.iter().position(|it| it == site).unwrap_or(usize::MAX));
+        let mut places = vec![0; sites.len()];
+        sites.into_iter().enumerate().for_each(|(place, site)| places[self.placement.index(site)] = place);
+        places
     }
 
     pub fn lag(&self, site: SiteId) -> Duration {

@@ -27,6 +27,9 @@ pub struct PlanSpec {
     settings: Settings,
     #[n(6)]
     addresses: BTreeMap<NodeId, NodeAddresses>,
+    /// An earlier release drops these.
+    #[n(7)]
+    stops: Option<Vec<SiteId>>,
 }
 
 impl PlanSpec {
@@ -38,6 +41,7 @@ impl PlanSpec {
             round_trips: plan.round_trips.iter().map(micros).collect(),
             relays: plan.relays.clone(),
             lags: micros(&plan.lags),
+            stops: Some(plan.stops.clone()).filter(|stops| !stops.is_empty()),
             settings: plan.settings.clone(),
             addresses: plan.addresses.clone(),
         }
@@ -52,6 +56,7 @@ impl PlanSpec {
             round_trips: self.round_trips.iter().map(times).collect(),
             relays: self.relays.clone(),
             lags: times(&self.lags),
+            stops: self.stops.clone().unwrap_or_default(),
             settings: self.settings.clone(),
             addresses: self.addresses.clone(),
         }
@@ -66,10 +71,10 @@ impl PlanSpec {
         Self { placement: self.placement.renewed_as(&later.placement), ..self.clone() }
     }
 
-    /// Whether the two differ only in their numbers, in ids that are not in use, and in the placements that came before.
+    /// Whether the two differ only in their numbers, in ids that are not in use, in the placements that came before, and in their stops.
     pub fn is_same_as(&self, other: &Self) -> bool {
         let placement = self.placement.renewed_as(&other.placement);
-        *other == Self { placement, lineage: other.lineage.clone(), ..self.clone() }
+        *other == Self { placement, lineage: other.lineage.clone(), stops: other.stops.clone(), ..self.clone() }
     }
 
     /// Whether `next` only ends a retirement that has left nothing to accept and no copy to add. No rule differs between the two.

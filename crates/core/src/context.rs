@@ -180,15 +180,16 @@ impl Context {
         })
     }
 
-    /// A node whose file has the placement in force takes all from it but the site's [`Conduct`], so that an operator can
-    /// change the rest by restarting with it.
+    /// A node whose file has the placement in force takes all from it but the site's [`Conduct`] and the stops, so that an
+    /// operator can change the rest by restarting with it.
     fn prefer_configured(&self, settled: Arc<Plan>) -> Arc<Plan> {
         let is_same = settled.placement.spec().as_in_file() == *self.configured.placement.spec();
         if !is_same {
             return settled;
         }
         let settings = Conduct::of(&settled).in_place_of(&self.configured.settings);
-        Arc::new(Plan { placement: Arc::unwrap_or_clone(settled).placement, settings, ..Plan::clone(&self.configured) })
+        let Plan { placement, stops, .. } = Arc::unwrap_or_clone(settled);
+        Arc::new(Plan { placement, stops, settings, ..Plan::clone(&self.configured) })
     }
 
     /// During a change, only an edit of the `admin_sites` is taken from a file that has one of its two placements. If all of those
@@ -282,7 +283,15 @@ pub(crate) mod testing {
     pub fn plan_of(placement: Placement) -> Plan {
         let (relays, settings, addresses) = Default::default();
         let lags = vec![Duration::ZERO; placement.site_count()];
-        Plan { placement, round_trips: vec![lags.clone(); lags.len()], relays, lags, settings, addresses }
+        Plan {
+            placement,
+            round_trips: vec![lags.clone(); lags.len()],
+            relays,
+            lags,
+            stops: Vec::new(),
+            settings,
+            addresses,
+        }
     }
 
     pub fn context_at(site: &str, placement: Placement) -> Arc<Context> {

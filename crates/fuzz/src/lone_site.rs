@@ -33,6 +33,7 @@ impl LoneSite {
             round_trips,
             relays: [].into(),
             lags,
+            stops: Vec::new(),
             settings: Settings::default(),
         };
         let (store, log) = (Arc::<MemoryStore>::default(), Arc::<MemoryLog>::default());

@@ -125,6 +125,7 @@ impl Config {
             round_trips: vec![vec![near, far], vec![far, near]],
             relays: Default::default(),
             lags: vec![near; 2],
+            stops: Vec::new(),
             settings: Default::default(),
         };
         let (node, plan) = (plan.placement.node_named(name).unwrap(), Arc::new(plan));

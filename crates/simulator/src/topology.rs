@@ -229,7 +229,15 @@ fn arbitrary_plan(dice: &mut Dice, spec: PlacementSpec, round_trips: Vec<Vec<Dur
             routes.push(route);
         }
     }
-    let mut plan = Plan { placement, round_trips, relays, lags: Vec::new(), settings, addresses: BTreeMap::new() };
+    let mut plan = Plan {
+        placement,
+        round_trips,
+        relays,
+        lags: Vec::new(),
+        stops: Vec::new(),
+        settings,
+        addresses: BTreeMap::new(),
+    };
     for site in plan.placement.sites() {
         let through = |writer| plan.lag(writer) + travel_time(&plan, writer, site);
         let lag = plan.placement.upstream(site).into_iter().map(through).max().unwrap_or_default();

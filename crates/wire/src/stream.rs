@@ -640,6 +640,7 @@ mod tests {
             round_trips: Vec::new(),
             relays: [((a, c), vec![b])].into(),
             lags: Vec::new(),
+            stops: Vec::new(),
             settings: Default::default(),
         };
         let is_taken = |sender, holders: &[SiteId]| {

@@ -257,6 +257,7 @@ fn a_change_of_schema_allows_for_connecting_to_strangers_but_not_for_ever() -> S
             round_trips: mix.plan.round_trips.clone(),
             relays: Default::default(),
             lags: vec![millis(0); 3],
+            stops: Vec::new(),
             settings: Default::default(),
         });
         let mut cluster = start_with(mix)?;

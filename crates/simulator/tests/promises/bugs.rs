@@ -254,6 +254,7 @@ fn a_late_version_of_a_group_row_does_not_outlive_the_deletion_that_hides_it() -
         round_trips: [[0, 20, 20], [20, 0, 20], [20, 20, 0]].map(|row| row.map(millis).into()).into(),
         relays: [].into(),
         lags: [0, 15, 30].map(millis).into(),
+        stops: Vec::new(),
         settings: Settings::default(),
     });
     (mix.tuning.upkeep.window, mix.collection) = (millis(100), 0.2);
@@ -313,6 +314,7 @@ fn star(order: &[&str]) -> Result<Simulation, Violation> {
         round_trips: sites().map(|from| sites().map(|to| millis(if from == to { 0 } else { 20 })).collect()).collect(),
         relays: [].into(),
         lags: sites().map(|rank| millis(15 * rank as u64)).collect(),
+        stops: Vec::new(),
         settings: Settings::default(),
     });
     (mix.tuning.sizes.stream_bytes_max, mix.tuning.upkeep.window) = (500, millis(600));

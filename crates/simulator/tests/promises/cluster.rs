@@ -43,6 +43,7 @@ pub fn plan() -> Plan {
         round_trips: [[0, 80, 150], [80, 0, 80], [150, 80, 0]].map(|row| row.map(millis).into()).into(),
         relays: [((TOP, LOW), vec![MIDDLE])].into(),
         lags: [0, 45, 90].map(millis).into(),
+        stops: Vec::new(),
         settings: Settings::default(),
     }
 }

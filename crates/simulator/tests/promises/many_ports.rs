@@ -167,6 +167,7 @@ impl Ports {
             relays: BTreeMap::new(),
             addresses: Default::default(),
             lags: (0..count).map(|rank| millis(52) * rank.into()).collect(),
+            stops: Vec::new(),
             settings: Settings::default(),
         });
         mix.tuning.clocks.choice_interval = Duration::from_secs(3600);

@@ -23,6 +23,7 @@ fn start_resized(mut mix: Mix, size: u8) -> Result<(Simulation, Vec<NodeId>), Vi
         round_trips: round_trips.clone(),
         relays: relays.clone(),
         lags: lags.clone(),
+        stops: Vec::new(),
         settings: settings.clone(),
     });
     (mix.tuning.sizes.packet_bytes, mix.tuning.sizes.recent_bytes) = (200, 1 << 30);

@@ -36,7 +36,7 @@ pub fn plan_of(count: usize, order: &[&str]) -> Plan {
     let trips_from = |from| (0..count).map(|to| millis(if from == to { 0 } else { 60 })).collect();
     let (addresses, relays, settings) = Default::default();
     let (round_trips, lags) = ((0..count).map(trips_from).collect(), vec![millis(60); count]);
-    Plan { placement: Placement::new(spec), round_trips, lags, addresses, relays, settings }
+    Plan { placement: Placement::new(spec), round_trips, lags, stops: Vec::new(), addresses, relays, settings }
 }
 
 pub fn retirement(plan: &Plan, heirs: &[(&str, &str)]) -> Retirement {

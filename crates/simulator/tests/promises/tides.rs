@@ -338,6 +338,7 @@ fn single_nodes(order: &[&str], copies: &[(&str, &str, &str)]) -> Mix {
         round_trips: sites().map(|from| sites().map(|to| millis(if from == to { 0 } else { 100 })).collect()).collect(),
         relays: BTreeMap::new(),
         lags: placement.sites().map(|site| millis(if placement.upstream(site).is_empty() { 0 } else { 55 })).collect(),
+        stops: Vec::new(),
         placement,
         settings: Settings::default(),
     })

@@ -24,7 +24,7 @@ use crate::rules::{Covered, HeldFence, write_rule};
 
 pub(in crate::leader) struct LateFences {
     context: Arc<Context>,
-    phases: Phases,
+    pub phases: Phases,
     open: BTreeMap<FenceId, Open>,
     /// Fences that a COMMIT has finished with, for the blocks that are next in line for its rows.
     handed_on: BTreeMap<LockerId, FenceId>,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Lane, Position, Span};
+use tidemark_base::{Format, Fragment, Lane, Position, Span};
 use tidemark_wire::promises::Sites;
 
 use super::fences::LateFences;
@@ -17,7 +17,7 @@ use crate::leader::commit::environment::{Decision, Environment};
 use crate::leader::commit::leases::Leases;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::{Blocker, Waiting};
-use crate::leader::time::lanes::phases::Phases;
+use crate::leader::time::lanes::phases::{Phases, late_places};
 use crate::leader::time::lanes::turns::{TurnWanted, Turns};
 use crate::rules::Covered;
 use crate::run::Ran;
@@ -25,7 +25,9 @@ use crate::site::Limit;
 
 pub(in crate::leader) struct LateLane {
     context: Arc<Context>,
-    phases: Phases,
+    pub phases: Phases,
+    /// The one that its stops are placed by.
+    format: Option<Format>,
     pub fences: LateFences,
     pub terms: Terms,
     pub turns: Turns,
@@ -34,7 +36,17 @@ pub(in crate::leader) struct LateLane {
 impl LateLane {
     pub fn new(context: Arc<Context>) -> Self {
         let (fences, terms) = (LateFences::new(context.clone()), Terms::new(context.clone()));
-        Self { fences, terms, turns: Turns::new(context.clone(), Lane::Late), phases: Phases::new(&context), context }
+        let (turns, phases) = (Turns::new(context.clone(), Lane::Late), Phases::new(&context));
+        Self { fences, terms, turns, phases, format: None, context }
+    }
+
+    pub fn follow_format(&mut self, format: Format) {
+        if self.format.replace(format) != Some(format) {
+            let places = late_places(&self.context, format);
+            self.phases = self.phases.with_places(&self.context, &places);
+            self.fences.phases = self.phases;
+            self.turns.move_stops(places);
+        }
     }
 
     /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.

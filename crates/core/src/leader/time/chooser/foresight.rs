@@ -122,6 +122,7 @@ mod tests {
             relays: Default::default(),
             addresses: Default::default(),
             lags: vec![Default::default(); 2],
+            stops: Vec::new(),
             settings: Settings { lanes, ..Settings::default() },
         };
         let needs = [(PLANS, None), (SAILINGS, room)].into();

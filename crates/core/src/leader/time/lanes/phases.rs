@@ -15,12 +15,14 @@
 //! sides has to wait until some of them have left their stops. Those all take even phases, so that a chain of them runs down
 //! the order once, and never back up.
 //!
+//! From format 12 on, the late lane's stops have [an order of their own](tidemark_base::Plan::stops), with the busy sites in the middle.
+//!
 //! The early lane's phases begin a few milliseconds before the late lane's. An early answer waits until every late clock has passed
 //! its commit, and late clocks that stand at their stops would otherwise do that only a whole phase later.
 
 use std::time::Duration;
 
-use tidemark_base::{Lane, Tick};
+use tidemark_base::{Format, Lane, Tick};
 
 use crate::context::Context;
 
@@ -38,6 +40,14 @@ pub(in crate::leader) struct Phases {
     head_start: u64,
     /// Turns are taken in one phase in this many. It is odd, so that those phases alternate too.
     spacing: u64,
+}
+
+/// By a site's index: its place among the late lane's stops in an even phase. All sites change over when they hear of the format.
+pub(in crate::leader) fn late_places(context: &Context, format: Format) -> Vec<usize> {
+    match format >= Format::TWELVE {
+        true => context.plan.places_of_stops(),
+        false => Vec::from_iter(0..context.placement().site_count()),
+    }
 }
 
 /// Which way the stops must run in the phase in which a transaction takes its turn.
@@ -67,6 +77,11 @@ impl Phases {
         let late = Self::new(context);
         let margin = (context.tuning.clocks.answer_margin.as_micros() as u64 + late.site_count).next_multiple_of(GRAIN);
         Self { head_start: if lane == Lane::Early { margin } else { 0 }, ..late }
+    }
+
+    /// With the sites' stops at these [places](late_places).
+    pub fn with_places(self, context: &Context, places: &[usize]) -> Self {
+        Self { index: places[context.placement().index(context.site)], ..self }
     }
 
     /// For turns that last `reach`. Two sites that took theirs sooner after each other's would fall ever further behind.

@@ -27,6 +27,8 @@ const STRIDE_MAX: u64 = 4;
 pub(in crate::leader) struct Turns {
     context: Arc<Context>,
     phases: Phases,
+    /// By a site's index: the place of its stop.
+    places: Vec<usize>,
     /// How many transactions are due at each stop. None has zero.
     due: BTreeMap<Tick, u32>,
     /// How many turns have been asked for lately, and since when they have been counted.
@@ -51,6 +53,7 @@ impl Turns {
     pub fn new(context: Arc<Context>, lane: Lane) -> Self {
         Self {
             phases: Phases::of_lane(&context, lane),
+            places: Vec::from_iter(0..context.placement().site_count()),
             context,
             due: BTreeMap::new(),
             recent: (0, Tick(0)),
@@ -59,13 +62,19 @@ impl Turns {
         }
     }
 
+    /// The turns that have been given stay at their ticks.
+    pub fn move_stops(&mut self, places: Vec<usize>) {
+        (self.phases, self.places) = (self.phases.with_places(&self.context, &places), places);
+    }
+
     /// Gives a transaction a `turn`, unless it has one that will do, and returns it.
     pub fn assign(&mut self, turn: &mut Option<Tick>, TurnWanted { time, clock, from, partners }: TurnWanted) -> Tick {
         if let Some(stop) = turn.filter(|&stop| stop >= from) {
             return stop;
         }
         self.leave(turn);
-        let order = self.phases.order_for(partners.iter().map(|&site| self.context.placement().index(site)));
+        let order =
+            self.phases.order_for(partners.iter().map(|&site| self.places[self.context.placement().index(site)]));
         // A clock that has fallen behind skips the phases that are over.
         let stride = self.stride(time, clock);
         let Context { base_plan: plan, site, tuning, .. } = &*self.context;
