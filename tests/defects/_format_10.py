@@ -11,6 +11,8 @@ from _limits import must
 from defaults import tidemark
 
 STORED = pathlib.Path(__file__).resolve().parents[1] / "stored"
+# The consent that `retire --lost` needs in such a cluster.
+OLD_IDS = "--give-up-request-ids"
 
 
 @contextlib.contextmanager

@@ -30,6 +30,11 @@ pub trait ClusterView {
         crate::Formats::KNOWN.newest
     }
 
+    /// When `tidemark upgrade` brought this site into format 12, if it did.
+    fn upgraded_at(&self) -> Option<crate::Tick> {
+        None
+    }
+
     /// What [that](crate::Access::read_without) was last given.
     fn sites_away(&self) -> &[SiteId] {
         &[]

@@ -143,6 +143,10 @@ impl ClusterView for Guard<'_> {
         self.inner.keeper_of_locks()
     }
 
+    fn upgraded_at(&self) -> Option<tidemark_base::Tick> {
+        self.inner.upgraded_at()
+    }
+
     fn format(&self) -> tidemark_base::Format {
         self.inner.format()
     }

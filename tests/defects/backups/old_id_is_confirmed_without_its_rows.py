@@ -8,7 +8,7 @@ Right outcome: 55T02 while the rows may yet come. Then 55T07, or the first answe
 
 import tempfile
 
-from _format_10 import cluster_from_format_10
+from _format_10 import OLD_IDS, cluster_from_format_10
 from _limits import must, patiently, said
 from _lost import RETIRE, UNACCEPTED
 from defaults import attempt, cluster, connect, not_staged, tidemark, verdict
@@ -26,7 +26,7 @@ def pay_and_save(folder, sites, saved):
 
 def repeats(folder, sites, saved, is_loaded):
     patiently(sites["A"], "ALTER TABLE dues RENAME note TO remark", 60), must(folder, "fault", "kill", "B")
-    "nothing is loaded" in (told := said(tidemark(folder, *RETIRE, "--backup", saved))) or not_staged(told)
+    "nothing is loaded" in (told := said(tidemark(folder, *RETIRE, "--backup", saved, OLD_IDS))) or not_staged(told)
     early = attempt(connect(sites["A"]), PAY)
     patiently(sites["A"], UNACCEPTED + "ALTER TABLE dues RENAME remark TO note", 60)
     must(folder, *RETIRE, "--accept", *["--backup", saved] * is_loaded)

@@ -4,7 +4,7 @@ Class: wrong
 Promise: P73, a transaction with a request id takes effect at most once.
 Cause: in that format an id never leaves its site. Receipts need format 11.
 Right outcome: the repeat does not add its weight again. No cluster works in format 10 any more, so a backup is also made to look as one of
-that format does. Its restore must be refused before any effect, unless the operator gives the ids up.
+that format does. The restore of either must be refused before any effect, unless the operator gives the ids up.
 """
 
 import hashlib
@@ -28,7 +28,7 @@ WEIGHT = f"SELECT weight FROM cargo WHERE {ROW}"
 def without_receipts(backup, copy):
     folder = pathlib.Path(shutil.copytree(backup, copy))
     manifest = json.loads((folder / "manifest.json").read_text())
-    manifest.pop("has_sought_receipts", None)
+    manifest.pop("untraced_until", None)
     manifest["request_ids"] = [it for it in manifest.get("request_ids", []) if it["file"].count("-") == 1]
     text = json.dumps(manifest).encode()
     (folder / "manifest.json").write_bytes(text)
@@ -50,7 +50,9 @@ with tempfile.TemporaryDirectory() as tmp, tarfile.open(STORED / "d253b174.tar.x
     finally:
         tidemark(old, "down")
     with cluster((STORED / "cluster.toml").read_text()) as (folder, sites):
-        tidemark(folder, "restore", f"{tmp}/rescue"), must(folder, "restore", "--accept")
+        if "--give-up-request-ids" not in str(said := tidemark(folder, "restore", f"{tmp}/rescue")):
+            verdict(True, f"a backup from just after format 10 is not refused: {said}")
+        tidemark(folder, "restore", f"{tmp}/rescue", "--give-up-request-ids"), must(folder, "restore", "--accept")
         patiently(sites["B"], WEIGHT, 60) == [(1,)] or not_staged("the row is not back")
         repeat, weight = patiently(sites["B"], ADD, 60), patiently(sites["B"], WEIGHT, 60)
     older = without_receipts(f"{tmp}/rescue", f"{tmp}/older")

@@ -6,7 +6,7 @@ Cause: only the lineage of format 11 remembered which rows of the first loss had
 Right outcome: the heir has both ports' rows, and confirms the first one's request.
 """
 
-from _format_10 import cluster_from_format_10
+from _format_10 import OLD_IDS, cluster_from_format_10
 from _limits import must, patiently
 from _lost import RETIRE
 from defaults import not_staged, verdict
@@ -19,8 +19,8 @@ with cluster_from_format_10() as (folder, sites):
         patiently(sites[site], f"SET tidemark.max_lag = 0; SELECT FROM dues WHERE port = '{site}'", 60)
         patiently(sites[site], PAY.format(site), 60) == [(site,)] or not_staged("there is no payment")
     must(folder, "backup", saved := f"{folder}/../saved")
-    must(folder, "fault", "kill", "B"), must(folder, *RETIRE), must(folder, "fault", "kill", "C")
-    must(folder, "retire", "C", "--heir", "A", "--yes", "--lost", "--backup", saved, "--accept")
+    must(folder, "fault", "kill", "B"), must(folder, *RETIRE, OLD_IDS), must(folder, "fault", "kill", "C")
+    must(folder, "retire", "C", "--heir", "A", "--yes", "--lost", "--backup", saved, "--accept", OLD_IDS)
     rows = patiently(sites["A"], "SELECT port FROM dues WHERE port IN ('B', 'C') ORDER BY port")
     repeat = patiently(sites["A"], PAY.format("B"))
 verdict((rows, repeat) != ([("B",), ("C",)], [("B",)]), f"the heir has {rows}, and the repeat gets {repeat}")

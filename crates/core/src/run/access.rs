@@ -26,6 +26,10 @@ impl ClusterView for Run<'_> {
         self.frontier.keeping.keeper()
     }
 
+    fn upgraded_at(&self) -> Option<tidemark_base::Tick> {
+        self.frontier.changes.upgraded_at
+    }
+
     fn format(&self) -> tidemark_base::Format {
         self.frontier.changes.course.format.max(tidemark_base::Formats::KNOWN.oldest)
     }

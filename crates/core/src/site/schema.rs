@@ -47,7 +47,10 @@ pub(crate) struct SchemaState {
     /// with the first decree that shows that every site has taken that step.
     #[cbor(n(5), default)]
     demoted: BTreeMap<SiteId, Tick>,
-    /// The format in which the site was founded.
+    /// When the site adopted the decree of format 12. No earlier program applies that, so all members have the same.
+    #[n(13)]
+    pub upgraded_at: Option<Tick>,
+    /// The format in which the site was founded, or to which it was migrated.
     #[n(10)]
     first_format: Option<tidemark_base::Format>,
     /// Every adopted change. Their positions rise, but for those that are void.
@@ -103,6 +106,9 @@ impl SchemaState {
                 assert!(self.may_be_next(&decided.change), "changes are adopted in order, and none is skipped");
                 if decided.change.decree.as_ref().is_some_and(|decree| self.course.is_forward(decree)) {
                     self.demoted.clear();
+                }
+                if matches!(decided.change.decree, Some(Decree::Format(tidemark_base::Format::TWELVE))) {
+                    self.upgraded_at = Some(reached);
                 }
                 self.append(decided.clone());
                 (self.adopted, self.adopted_by) = (decided.change.number, reached);

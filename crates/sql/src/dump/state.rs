@@ -4,6 +4,7 @@
 //!
 //! - `catalog`: a digest of the whole catalog. Sites that have the same one keep their rows in the same tables.
 //! - `newest format`: the one that this node's program knows.
+//! - `untraced until`: a time, in microseconds since 1970, after which no request can have committed without [receipts](untraced_until).
 //! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.
@@ -18,12 +19,14 @@
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
 //! - `counter`: a sequence, and in JSON its floor, this site's counter and whole blocks, and how far former sites have got.
 
+use std::sync::Arc;
+
 use ring::digest;
-use tidemark_base::{Access, Direction, Formats, Fragment};
+use tidemark_base::{Access, Direction, Format, Formats, Fragment};
 use tidemark_value::Value;
 
 use super::{add_foreign_key, require_administrator};
-use crate::catalog::{Catalog, Counter, Sequence, quoted, written_name};
+use crate::catalog::{Catalog, Counter, Sequence, Table, quoted, written_name};
 use crate::ddl::id_sequence;
 use crate::drawing;
 use crate::error::Result;
@@ -38,6 +41,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     add("newest format", "", Formats::KNOWN.newest.0.to_string());
     let mut catalog = Catalog::new(access);
     let tables = catalog.tables()?;
+    add("untraced until", "", untraced_until(&tables, &*catalog.access).to_string());
     let (placement, here) = (catalog.access.placement(), catalog.access.site());
     placement.sites().for_each(|site| add("site", placement.site_name(site), String::new()));
     for owner in placement.owners() {
@@ -106,6 +110,18 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         add("counter", &written_name(&sequence.name), counter(&sequence, access)?);
     }
     Ok(records)
+}
+
+/// In format 10 a request's id stayed at its site. Nothing says when a cluster left that format, so this is when it left the next.
+/// Only a table from then can have such a request's rows, and only one whose history has never begun anew is known to be younger.
+fn untraced_until(tables: &[Arc<Table>], access: &dyn Access) -> u64 {
+    let is_younger = |table: &Arc<Table>| table.history_start.is_some_and(|it| it.serial == table.oid_serial());
+    match access.upgraded_at() {
+        _ if tables.iter().all(is_younger) => 0,
+        Some(tick) => tick.0,
+        None if access.format() < Format::TWELVE => u64::MAX,
+        None => 0,
+    }
 }
 
 fn add_copies(table: &str, rows: Fragment, access: &dyn Access, mut add: impl FnMut(&str, &str, String)) {

@@ -88,9 +88,15 @@ impl Stored {
 
     #[track_caller]
     pub fn run(&self, words: &str) -> String {
+        succeed(&mut self.command(words, Duration::ZERO))
+    }
+
+    /// To this command alone, it seems `later` still.
+    pub fn command(&self, words: &str, later: Duration) -> Command {
         let mut command = self.cluster.command(words);
         command.env("LD_PRELOAD", self.cluster.path("calendar.so"));
-        succeed(command.env("CALENDAR_SHIFT", self.shift_seconds.to_string()))
+        command.env("CALENDAR_SHIFT", (self.shift_seconds + later.as_secs() as i64).to_string());
+        command
     }
 
     pub fn up(&self, words: &str) {

@@ -123,6 +123,40 @@ fn restore(release: &str) {
     go_on_writing(&stored);
 }
 
+/// B has answered requests, whose rows A has a copy of. In format 10 their ids never left B.
+#[test]
+fn a_port_is_not_replaced_while_its_requests_from_format_10_could_run_again() {
+    let day = 24 * 60 * MINUTE;
+    for is_upgraded in [false, true] {
+        let old = resume("d253b174/stopped", MINUTE);
+        assert!(old.number("A", "auditor", "SELECT count(*) FROM bookings WHERE port = 'B'") > 0);
+        if is_upgraded {
+            old.run("upgrade");
+        }
+        old.run("fault kill B");
+        old.run("backup rescue --without B");
+        let is_refused = |cluster: &Stored, words: &str, later| {
+            let output = cluster.command(words, later).output().unwrap();
+            let is_refused = String::from_utf8(output.stderr).unwrap().contains("--give-up-request-ids");
+            assert!(!is_refused || !output.status.success(), "{words}");
+            is_refused
+        };
+        assert!(is_refused(&old, "retire B --heir A --yes --lost", Duration::ZERO));
+        assert_eq!(is_refused(&old, "retire B --heir A", day), !is_upgraded);
+        old.run("retire B --heir A --give-up-request-ids");
+        old.run("down");
+
+        let new = Stored::unpack("d253b174/backup", MINUTE);
+        new.up("target.toml");
+        let restore = format!("restore {}", old.cluster.path("rescue").display());
+        let tables = || new.cluster.try_sql("A", "SELECT count(*) FROM pg_tables WHERE tablename = 'bookings'").unwrap();
+        assert!(is_refused(&new, &restore, Duration::ZERO));
+        assert_eq!(tables(), "0");
+        assert!(!is_refused(&new, &restore, day + 10 * MINUTE));
+        assert_eq!(tables(), "1");
+    }
+}
+
 #[test]
 fn an_encrypted_continuous_backup_restores_whole() {
     ["d253b174", "9dc97aed"].into_iter().for_each(restore_continuous);

@@ -63,9 +63,9 @@ pub struct Manifest {
     pub guesses: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub request_ids: Vec<RequestIds>,
-    /// Whether the ids of sites that were away have been sought in the others' receipts. Earlier releases did not say.
-    #[serde(default)]
-    pub has_sought_receipts: bool,
+    /// As in `tidemark.schema_state`. Earlier releases do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub untraced_until: Option<u64>,
     /// By lost site: the file with its [last writes](super::last_writes) from a continuous backup, and the position that they follow.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub last_writes: BTreeMap<String, (String, String)>,
@@ -101,6 +101,10 @@ impl State {
             [Some(of), Some(name), Some(text)] if of == kind => Some((name.as_str(), text.as_str())),
             _ => None,
         })
+    }
+
+    pub fn untraced_until(&self) -> anyhow::Result<Option<u64>> {
+        Ok(self.records("untraced until").next().map(|(_, text)| text.parse()).transpose()?)
     }
 }
 
@@ -213,7 +217,7 @@ impl Manifest {
             flaws,
             guesses,
             request_ids,
-            has_sought_receipts: true,
+            untraced_until: None,
             last_writes: BTreeMap::new(),
             gaps: Vec::new(),
             ahead_of_copies: BTreeSet::new(),
@@ -242,6 +246,8 @@ impl Manifest {
     /// Adds what only `here` knows: its state, and its rows of `tidemark.sequence_blocks`.
     pub fn add_site(&mut self, here: &str, state: &State, blocks: Vec<Row>) -> anyhow::Result<()> {
         self.incomplete.extend(state.records("incomplete").map(|(owner, _)| owner.to_owned()));
+        // A site that has joined later has also heard of the upgrade later.
+        self.untraced_until = self.untraced_until.into_iter().chain(state.untraced_until()?).min();
         for (sequence, text) in state.records("counter") {
             self.counters.entry(sequence.to_owned()).or_default().insert(here.to_owned(), serde_json::from_str(text)?);
         }

@@ -9,7 +9,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Writer;
 use tidemark_sql::literal;
@@ -104,20 +105,28 @@ pub fn find(manifest: &Manifest, backup: &Path, sought: impl Fn(&str) -> bool) -
     Ok(found)
 }
 
-/// Refuses a backup that may have the writes of a site that was away without their ids, as in format 10, until those have lapsed.
-pub fn require_ids_of_absent_sites(manifest: &Manifest, age: Duration) -> anyhow::Result<()> {
-    let has_their_writes = !manifest.lacking.is_empty() && !manifest.incomplete.is_empty();
+/// Refuses a backup, `taken` at that tick, that may have the writes of a site that was away without their ids.
+pub fn require_ids_of_absent_sites(manifest: &Manifest, taken: u64) -> anyhow::Result<()> {
     let is_from_receipts = |ids: &RequestIds| ids.file != RequestIds::new(&ids.site, &ids.owner).file;
-    let has_their_ids = manifest.has_sought_receipts || manifest.request_ids.iter().any(is_from_receipts);
-    ensure!(
-        !has_their_writes || has_their_ids || age >= ID_LIFETIME,
-        "an earlier release made this backup without {}, and it may have writes of theirs without the request ids. \
+    let has_receipts = manifest.request_ids.iter().any(is_from_receipts);
+    if manifest.lacking.is_empty() || manifest.incomplete.is_empty() {
+        return Ok(());
+    }
+    let until = manifest.untraced_until.unwrap_or(if has_receipts { 0 } else { u64::MAX });
+    let Some(lapse) = coming_lapse(until.min(taken))? else { return Ok(()) };
+    bail!(
+        "the backup may have writes of {} without their request ids, which never left a site in format 10. \
          A repeat of such a request would take effect again, so nothing was restored.\n\
-         Wait until the backup is a day old, when the ids lapse anyway. Or see to it that no application repeats \
-         a request from before the backup, and add --give-up-request-ids.",
+         Wait until {lapse:.0}, when the ids lapse anyway. Or see to it that no application repeats \
+         a request from before the upgrade, and add --give-up-request-ids.",
         Vec::from_iter(manifest.lacking.iter().map(String::as_str)).join(", ")
-    );
-    Ok(())
+    )
+}
+
+/// When a site forgets the requests that it ran at `tick`, unless that has passed.
+pub fn coming_lapse(tick: u64) -> anyhow::Result<Option<Timestamp>> {
+    let lapse = Timestamp::from_microsecond(tick.try_into()?)?.checked_add(ID_LIFETIME)?;
+    Ok(Some(lapse).filter(|&it| it > Timestamp::now()))
 }
 
 /// An id can be restored only after its role, and the role's clients must not repeat anything in between. So this has the roles

@@ -10,7 +10,7 @@ use std::fs::File;
 use std::io::Seek;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_base::Position;
@@ -58,7 +58,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME")]
     without_index: Vec<String>,
 
-    /// Restore an earlier release's `backup --without` at once, although repeats of the absent sites' requests may take effect again
+    /// Restore a `backup --without` at once, although repeats of the absent sites' requests from format 10 may take effect again
     #[arg(long)]
     give_up_request_ids: bool,
 
@@ -118,7 +118,7 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     let (now, taken) =
         (u64::try_from(jiff::Timestamp::now().as_microsecond())?, manifest.position.parse::<Position>()?.tick.0);
     if !arguments.give_up_request_ids {
-        requests::require_ids_of_absent_sites(&manifest, Duration::from_micros(now.saturating_sub(taken)))?;
+        requests::require_ids_of_absent_sites(&manifest, taken)?;
     }
     crossings::add_to(&mut manifest, backup)?;
     let progress_file = progress_file(&folder);

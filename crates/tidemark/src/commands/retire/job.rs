@@ -77,6 +77,9 @@ impl Job {
         let outlook = job.look().await?;
         job.check_earlier_loss(&outlook, arguments)?;
         job.preview(&outlook).await?;
+        if job.gives_up_writes && !arguments.give_up_request_ids {
+            job.require_traced_requests(&outlook).await?;
+        }
         Ok(job)
     }
 

@@ -21,6 +21,7 @@ mod orphans;
 mod other_folders;
 mod preview;
 mod request_ids;
+mod untraced;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -67,6 +68,10 @@ pub struct Arguments {
 
     #[command(flatten)]
     backups: Backups,
+
+    /// Go on although repeats of the lost site's requests from format 10 may take effect again at its heir
+    #[arg(long)]
+    give_up_request_ids: bool,
 
     /// Let writers use the lost site's rows that may be incomplete. Until then, only read-only transactions can
     #[arg(long, requires = "yes")]
