@@ -42,4 +42,9 @@ At first it was enough that the backup had such an entry. But a copy that was be
 The machine is `/etc/machine-id` with the node's host in the cluster file. The host name was rejected, since a container gets a new one at each start.
 
 **What cannot be told.** A clone with the same machine id, address and path differs from the original in nothing that a node can see, and no more does the first start of a
-cluster on a bare mount point differ from one on an empty share. The manual says both.
+cluster on a bare mount point differ from one on an empty share. The manual says both. Two more follow from a new folder's having no note:
+
+- **A node on an empty folder beside copied ones** looks like a wiped node of the real site. To doubt every such folder until it has seen the backup grow would stop the saving whenever a rebuilt node leads first, which is common, to guard against a rehearsal with a missing folder.
+- **A new node that leads within 10 s** has not yet been a follower that saw no head. It is in the place of a site's first leader, and for it too an empty folder is what a new share looks like.
+
+In each case the bytes are saved, and the rows are still at the site. It takes the loss of that site as well to lose a write.

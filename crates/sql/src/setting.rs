@@ -101,6 +101,7 @@ pub const SCOPE: &str = "tidemark.scope";
 /// site its share in this way.
 pub const WRITE_OWNERS: &str = "tidemark.write_owners";
 /// What `now()` and its kin give beside [`WRITE_OWNERS`], from format 12 on. `tidemark each` gives every site the same.
+/// Only an administrator may use it.
 pub const WRITE_TIME: &str = "tidemark.write_time";
 /// `pg_dump` turns it off, to say that it wants every row or an error.
 pub const ROW_SECURITY: &str = "row_security";

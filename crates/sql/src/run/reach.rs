@@ -9,7 +9,7 @@ use super::scan::{Reading, refusal};
 use super::seek::choices;
 use super::{ALL, Machine};
 use crate::catalog::Table;
-use crate::error::{Checked, Error, Result, SqlError, unsupported};
+use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::plan::{Action, Choice, Data, KeyTest, Match, Reach, RowTest, Scan, Slot, Test};
 use crate::setting::{WRITE_OWNERS, WRITE_TIME, changed};
 use crate::{scope, stack};
@@ -72,6 +72,11 @@ impl Machine<'_> {
         let owners: Vec<_> = names.split(',').map(owner).collect::<Checked<_>>()?;
         let time = changed(settings, WRITE_TIME).filter(|_| self.access.format() >= Format::TWELVE);
         let has_one_time = time.is_some();
+        // Defaults, checks and others' functions go by this time too.
+        if has_one_time && !self.access.may_see_verifiers() {
+            let error = fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to use {WRITE_TIME}"));
+            return Err(error.with_hint("That takes a role in tidemark_admin.").into());
+        }
         if let Some(time) = time
             && let Value::Timestamp(time) = Cast::explicit(Type::Text, Type::Timestamptz)?.apply(Value::text(time))?
         {

@@ -149,7 +149,8 @@ fn a_port_is_not_replaced_while_its_requests_from_format_10_could_run_again() {
         let new = Stored::unpack("d253b174/backup", MINUTE);
         new.up("target.toml");
         let restore = format!("restore {}", old.cluster.path("rescue").display());
-        let tables = || new.cluster.try_sql("A", "SELECT count(*) FROM pg_tables WHERE tablename = 'bookings'").unwrap();
+        let tables =
+            || new.cluster.try_sql("A", "SELECT count(*) FROM pg_tables WHERE tablename = 'bookings'").unwrap();
         assert!(is_refused(&new, &restore, Duration::ZERO));
         assert_eq!(tables(), "0");
         assert!(!is_refused(&new, &restore, day + 10 * MINUTE));

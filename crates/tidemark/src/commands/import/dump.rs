@@ -30,7 +30,7 @@ pub enum Kind {
     Table {
         name: String,
         /// By column, but for arrays.
-        types: BTreeMap<String, String>,
+        types: BTreeMap<String, ColumnType>,
     },
     /// It runs after them: a foreign key, a constraint that is NOT VALID, or a comment, which may be on either.
     Late(Option<ForeignKey>),
@@ -40,6 +40,12 @@ pub enum Kind {
     Rows { table: String, columns: Vec<String>, start: u64, first_line: u64, count: u64 },
     /// `OWNER TO`. Objects have no owners here, and that role need not exist.
     Ownership,
+}
+
+pub struct ColumnType {
+    pub name: String,
+    /// How many digits it keeps after the point, if it rounds.
+    pub places: Option<usize>,
 }
 
 pub struct ForeignKey {
@@ -257,10 +263,21 @@ fn kind_of_call(select: &pg::SelectStmt) -> Option<Kind> {
     }
 }
 
-fn column_and_type(element: &Node) -> Option<(String, String)> {
+fn column_and_type(element: &Node) -> Option<(String, ColumnType)> {
     let NodeEnum::ColumnDef(column) = inner(element)? else { return None };
     let of = column.type_name.as_ref().filter(|it| it.array_bounds.is_empty())?;
-    Some((column.colname.clone(), word(of.names.last()?)?.into()))
+    let name = word(of.names.last()?)?;
+    let modifier = |at: usize| match inner(of.typmods.get(at)?)? {
+        NodeEnum::AConst(pg::AConst { val: Some(Val::Ival(it)), .. }) => it.ival.try_into().ok(),
+        _ => None,
+    };
+    let places = match name {
+        "numeric" => modifier(1).or(modifier(0).map(|_| 0)),
+        "interval" => modifier(1),
+        "time" | "timestamp" | "timestamptz" => modifier(0),
+        _ => None,
+    };
+    Some((column.colname.clone(), ColumnType { name: name.into(), places }))
 }
 
 fn key_of(table: Option<&pg::RangeVar>, columns: &[Node]) -> anyhow::Result<Key> {

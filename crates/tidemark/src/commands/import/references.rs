@@ -1,13 +1,14 @@
 //! Checks a dump's rows against its foreign keys, by their text, and finds the keys under which every row refers to one of its own owner.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{BufReader, Seek, SeekFrom};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 
-use super::dump::{ForeignKey, Key, Kind, Spread, Statement};
+use super::dump::{ColumnType, ForeignKey, Key, Kind, Spread, Statement};
 use crate::commands::load::RECORD_BYTES_MAX;
 use crate::commands::load::records::{Records, shown};
 
@@ -32,7 +33,7 @@ pub enum Finding {
 /// Where a table's rows are, and which of their fields are wanted.
 struct Fields<'all> {
     /// Each with its type.
-    places: Vec<(usize, &'all str)>,
+    places: Vec<(usize, Option<&'all ColumnType>)>,
     start: u64,
     first_line: u64,
 }
@@ -76,7 +77,7 @@ impl Dump<'_> {
     }
 
     /// `None` if the file does not make the table.
-    fn types(&self, key: &Key) -> Option<&BTreeMap<String, String>> {
+    fn types(&self, key: &Key) -> Option<&BTreeMap<String, ColumnType>> {
         self.statements.iter().find_map(|statement| match &statement.kind {
             Kind::Table { name, types } if *name == key.table => Some(types),
             _ => None,
@@ -84,7 +85,7 @@ impl Dump<'_> {
     }
 
     fn fields(&self, key: &Key, owner: Option<&String>) -> Option<Fields<'_>> {
-        let type_of = |name| self.types(key).and_then(|types| types.get(name)).map_or("", String::as_str);
+        let type_of = |name| self.types(key).and_then(|types| types.get(name));
         self.statements.iter().find_map(|statement| match &statement.kind {
             Kind::Rows { table, columns, start, first_line, .. } if *table == key.table && !key.columns.is_empty() => {
                 let names = key.columns.iter().chain(owner);
@@ -121,11 +122,31 @@ impl Dump<'_> {
         file.seek(SeekFrom::Start(fields.start))?;
         let mut records = Records::new(file, RECORD_BYTES_MAX).after_line(fields.first_line - 1);
         while records.advance()? {
-            let values = fields.places.iter().filter_map(|&(at, of)| Some(unpadded(records.fields().nth(at)?, of)));
-            take(records.line(), &Vec::from_iter(values));
+            let values = fields.places.iter().filter_map(|&(at, of)| Some(as_stored(records.fields().nth(at)?, of)));
+            let values: Vec<_> =
+                values.collect::<Result<_, _>>().with_context(|| format!("line {}", records.line()))?;
+            take(records.line(), &Vec::from_iter(values.iter().map(AsRef::as_ref)));
         }
         Ok(())
     }
+}
+
+/// Two values that are spelt alike can differ once their columns have rounded them. `pg_dump` writes none that needs rounding.
+fn as_stored<'row>(value: &'row [u8], of: Option<&ColumnType>) -> anyhow::Result<Cow<'row, [u8]>> {
+    let (Some(of), Ok(text)) = (of, str::from_utf8(value)) else { return Ok(value.into()) };
+    let fraction = text.split_once('.').and_then(|it| it.1.split(|it: char| !it.is_ascii_digit()).next());
+    let has_exponent = of.name == "numeric" && text.contains(['e', 'E']);
+    ensure!(
+        of.places.is_none_or(|it| fraction.unwrap_or("").trim_end_matches('0').len() <= it && !has_exponent),
+        "{} is in a foreign key, and its column may round it; write it as it is to be stored",
+        shown(value)
+    );
+    let float = match of.name.as_str() {
+        "float4" => text.parse::<f32>().ok().map(f64::from),
+        "float8" => text.parse().ok(),
+        _ => None,
+    };
+    Ok(float.map_or(unpadded(value, &of.name).into(), |it| it.to_string().into_bytes().into()))
 }
 
 /// PostgreSQL keeps the padding that each value came with, so a child may have other padding than its parent.
