@@ -23,5 +23,5 @@ The four gates stay, as `Course::is_past_format_10`. A follower reads in format 
 **An heir with an old node** confirmed an id without its rows, since it could not settle a doubt. No such node can be in a cluster with this release. The operator's program can still be newer than all nodes,
 so `retire` refuses a cluster in format 10 before it changes anything.
 
-**Not tested:** that refusal of `retire`; a kill during the migration; folders of format 10 that were stopped amid `apply` or `retire`; and this release rolled into a cluster of 9dc97aed that is still in format 10.
+That refusal, kills during the migration and a roll into a cluster of 9dc97aed in format 10 were [tried by hand](checking-the-last-fixes.md). **Not tested:** folders of format 10 that were stopped amid `apply` or `retire`.
 `second_loss_in_format_10_skips_backup` and `old_id_is_confirmed_without_its_rows` now stage their losses after the migration, since no cluster can stay in format 10.
