@@ -10,6 +10,9 @@ from psycopg.conninfo import conninfo_to_dict
 PORT = os.environ.get("DESK_PORT", "SGSIN")
 
 connection = conninfo_to_dict(os.environ["DATABASE_URL"])
+# book() and cancel() write back a number that they have read, and only care whether it is 0. On Tidemark this lets two of them
+# on one voyage both commit. PostgreSQL ignores it.
+connection["options"] = f"{connection.get('options', '')} -c tidemark.counters=desk_voyage.free"
 DATABASES = {
     "default": {
         "ENGINE": "django.db.backends.postgresql",

@@ -63,7 +63,8 @@ pub trait Access: ClusterView {
     }
 
     /// The value that this node has at `key`, which may be out of date. This is no read: it never waits, and nothing is
-    /// promised for it. It may choose between ways to an answer, but must not bear on the answer.
+    /// promised for it. It may choose between ways to an answer, but must not bear on the answer. The one exception is
+    /// the number that is shown for a counter, whose client has asked for that.
     fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
         Ok(self.get(key)?.map(|row| row.value))
     }
@@ -322,6 +323,8 @@ pub struct Verdict {
     pub commit: bool,
     /// Whether it failed because an answer that its client has seen no longer holds.
     pub has_lost: bool,
+    /// Whether its client has named counters, and so expects the summaries that it has read to be promised.
+    pub has_counters: bool,
     pub answer: Bytes,
 }
 

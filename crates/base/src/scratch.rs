@@ -38,6 +38,12 @@ impl Scratch {
         self.undo_log.extend(self.step.map(|step| (step, key, before)));
     }
 
+    /// As [`Self::set`], but it is never undone.
+    pub fn keep(&mut self, key: Bytes, value: Bytes) {
+        self.bytes += ENTRY_BYTES + key.len() + value.len();
+        self.entries.insert(key, value);
+    }
+
     /// At least the memory that it takes.
     pub fn memory(&self) -> usize {
         self.bytes

@@ -23,7 +23,7 @@ pub struct Summary {
 pub enum Detail {
     #[n(0)]
     Whole,
-    /// An integer below `low` counts as `low`, and one above `high` as `high`. NULL stays NULL.
+    /// A number below `low` counts as `low`, and one above `high` as `high`. NULL stays NULL.
     #[n(1)]
     Clamped {
         #[n(0)]

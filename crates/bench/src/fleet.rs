@@ -25,6 +25,7 @@ const WORKER_RATE_MAX: f64 = 8_000.0;
 const STEPWISE_STATEMENTS: f64 = 4.5;
 /// Open files that a worker needs beside its terminals.
 const SPARE_FILES: u64 = 128;
+pub const PREFER_LEADER: &str = "-c tidemark.prefer_leader=on";
 
 /// Dropping it ends the workers.
 pub struct Fleet {
@@ -58,7 +59,10 @@ impl Fleet {
         let mut sites = Vec::new();
         for site in &options.sites {
             let (share, mut target) = (freight.topology.shares[site], endpoints.nodes(site)?);
-            target.login.options = options.at_leader.then(|| "-c tidemark.prefer_leader=on".to_owned());
+            let settings =
+                [(options.at_leader, PREFER_LEADER), (options.counters, "-c tidemark.counters=sailings.free")];
+            let settings = Vec::from_iter(settings.iter().filter(|it| it.0).map(|it| it.1));
+            target.login.options = (!settings.is_empty()).then(|| settings.join(" "));
             if share > 0.0 && Generator::new(freight, site, &traffic).is_some() {
                 let count = target.addresses.len().max((options.terminals as f64 * share).round() as usize);
                 sites.push(Part { site: site.clone(), target, terminals: (0..count).collect(), share });

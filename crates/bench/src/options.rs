@@ -71,6 +71,9 @@ pub struct Options {
     /// How bookings are sent
     #[arg(long, value_enum, default_value_t)]
     pub style: Style,
+    /// Have terminals name sailings.free in tidemark.counters. The room that a booking is shown is then outside the serial order
+    #[arg(long)]
+    pub counters: bool,
     /// Milliseconds that a terminal pauses before each statement that follows a BEGIN, as an application that has work to do
     #[arg(long, value_name = "MS", default_value = "0", value_parser = amount)]
     pub pause: f64,

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, CatalogUses, Executor, Stop, Summary, TableId, Verdict};
+use tidemark_sql::setting::{COUNTERS, changed};
 use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
@@ -45,7 +46,15 @@ impl SqlExecutor {
     /// For running the programs of a role with these `rights`, on any [`Access`].
     pub fn runs(&self, rights: Rights, answer_bytes_max: usize) -> Run<'_> {
         let has_stopwatch = !self.is_without_stopwatch;
-        Run { engine: &self.engine, rights, answer_bytes_max, is_on_snapshot: false, has_stopwatch, may_spool: false }
+        Run {
+            engine: &self.engine,
+            rights,
+            answer_bytes_max,
+            is_on_snapshot: false,
+            has_stopwatch,
+            may_spool: false,
+            has_counters: true,
+        }
     }
 
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
@@ -95,7 +104,7 @@ impl Executor for SqlExecutor {
         access.spend(u32::try_from(program.len() / DECODED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let Some(program) = Program::from_bytes(program) else {
             let report = Report::failed(errors::internal("the leader cannot read this node's program"));
-            return Ok(Verdict { commit: false, has_lost: false, answer: encode(&report) });
+            return Ok(Verdict { commit: false, has_lost: false, has_counters: false, answer: encode(&report) });
         };
         let report = self.run_once(&program, access)?;
         if let Some(audit) = self.audit.as_ref().filter(|_| program.commit && matches!(report.end, End::Done)) {
@@ -104,6 +113,10 @@ impl Executor for SqlExecutor {
         Ok(Verdict {
             commit: program.commit && matches!(report.end, End::Done | End::Reserved(_) | End::Claimed(_)),
             has_lost: matches!(report.end, End::Changed { .. }),
+            has_counters: program
+                .calls
+                .last()
+                .is_some_and(|call| changed(call.settings.as_deref(), COUNTERS).is_some()),
             answer: encode(&report),
         })
     }

@@ -13,6 +13,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
+use tidemark_sql::counters::Shown;
 use tidemark_sql::{
     Column, CopyOptions, CountersSeen, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
     Shortfall, Spool, Supply, Tag, Validation, ValidationStep,
@@ -99,6 +100,9 @@ pub struct Call {
     /// An earlier release skips this, and goes by the names.
     #[n(19)]
     pub cursor_tables: Option<Vec<(String, u32)>>,
+    /// The numbers that it has shown for counters. From format 12 on.
+    #[n(20)]
+    pub shown: Option<Shown>,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -299,6 +303,9 @@ pub struct Answer {
     pub can_change_rows: bool,
     #[cbor(skip)]
     pub counters_seen: Option<Box<CountersSeen>>,
+    /// For [`Call::shown`].
+    #[cbor(skip)]
+    pub shown: Option<Shown>,
     /// Only kept on a snapshot.
     #[cbor(skip)]
     pub notes: Notes,
@@ -449,6 +456,7 @@ impl Call {
             is_in_block: None,
             tables_in_use: None,
             cursor_tables: None,
+            shown: None,
             nesting: None,
             supply: None,
             statement_of: None,
@@ -471,6 +479,7 @@ impl Call {
     /// Roughly how much there is to read before any row is touched.
     pub fn bytes(&self) -> usize {
         self.statement.text.len()
+            + self.shown.as_ref().map_or(0, Shown::footprint)
             + match &self.input {
                 Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
                 Input::Copy(copy) => copy.data.len(),

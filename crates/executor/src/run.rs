@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
-use tidemark_sql::{Caller, Draws, Engine, Error, Group, Notice, Rights, Severity, Tag, take_changed_rows};
+use tidemark_sql::{
+    Caller, Draws, Engine, Error, Group, Notice, Rights, Severity, Tag, take_changed_rows, take_counter_conflict,
+};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
 use super::guard::{Guard, Notes};
@@ -29,6 +31,8 @@ pub struct Run<'a> {
     pub has_stopwatch: bool,
     /// Whether its answers stay on this node, so that a large one may be left on the disk.
     pub may_spool: bool,
+    /// Whether the session's counters apply to the calls that may write.
+    pub has_counters: bool,
 }
 
 impl Run<'_> {
@@ -60,7 +64,7 @@ impl Run<'_> {
             written.note(index, &guard);
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             asides.extend(draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
-            if asks_for_another_lock(call, index, &shortfalls) {
+            if has_counter_conflict(call, &result, &mut guard) || asks_for_another_lock(call, index, &shortfalls) {
                 return Ok(Report::new(answers, End::Changed { call: index, reads: guard.into_notes().reads }));
             }
             let drawn_in_vain = result.is_err().then(|| draws.fail_statement()).flatten();
@@ -121,13 +125,21 @@ impl Run<'_> {
     fn caller<'call>(
         self,
         program: &Program,
-        call: &Call,
+        call: &'call Call,
         grantee: Option<&'call tidemark_sql::Grantee>,
         guesses: &'call mut Option<Box<tidemark_sql::Guesses>>,
     ) -> Caller<'call> {
         // An answer that has been seen is only compared. One under a request id may have to be kept.
         let may_spool = call.seen.is_some() || self.may_spool && program.request_id.is_none();
-        Caller { grantee, guesses: Some(guesses), may_spool, ..Caller::default() }
+        Caller {
+            grantee,
+            guesses: Some(guesses),
+            may_spool,
+            has_counters: self.has_counters && !call.read_only,
+            may_be_replayed: self.is_on_snapshot && call.seen.is_none(),
+            shown: call.shown.as_ref(),
+            ..Caller::default()
+        }
     }
 
     fn guard<'access>(self, call: &Call, access: &'access mut dyn Access) -> Guard<'access> {
@@ -181,7 +193,7 @@ impl Run<'_> {
         {
             return Err(errors::parameter_types_changed().into());
         }
-        let tidemark_sql::Answer { description, rows, spool, tag, notices, won, unvalidated } =
+        let tidemark_sql::Answer { description, rows, spool, tag, notices, won, unvalidated, shown } =
             self.execute(call, caller, context, access)?;
         let last_values = draws.end_statement(access).map(Box::new);
         if let Some(clock) = context.clock_reached {
@@ -216,6 +228,7 @@ impl Run<'_> {
             is_fruitless: can_write && description.can_write,
             can_change_rows: description.can_change_rows,
             counters_seen,
+            shown,
             notes: Notes::default(),
             won,
             unvalidated,
@@ -283,6 +296,11 @@ impl Run<'_> {
     }
 }
 
+/// A run that has been stopped may have seen any data, so its conflict counts for nothing.
+fn has_counter_conflict(call: &Call, result: &Result<Answer, Error>, access: &mut dyn Access) -> bool {
+    call.settings.is_some() && take_counter_conflict(access) && !matches!(result, Err(Error::Stop(_)))
+}
+
 /// Whether its client has been told which locks it took and released, and now it asks for another.
 fn asks_for_another_lock(call: &Call, index: usize, shortfalls: &[(usize, tidemark_sql::Shortfall)]) -> bool {
     call.seen.is_some() && matches!(shortfalls, [(at, it)] if *at == index && !it.lacks_values())
@@ -324,7 +342,16 @@ fn fence_change(access: &mut dyn Access) -> Result<(), Stop> {
 /// For a call whose answer no client sees.
 fn empty_answer() -> tidemark_sql::Answer {
     let (description, rows, notices, unvalidated) = Default::default();
-    tidemark_sql::Answer { description, rows, spool: None, tag: Tag::CreateIndex, notices, won: None, unvalidated }
+    tidemark_sql::Answer {
+        description,
+        rows,
+        spool: None,
+        tag: Tag::CreateIndex,
+        notices,
+        won: None,
+        unvalidated,
+        shown: None,
+    }
 }
 
 /// Carries out any ROLLBACK TO that follows the last of `calls`. Doing so twice does no harm, so a run may begin anywhere.

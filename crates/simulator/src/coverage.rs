@@ -41,7 +41,7 @@ paths! {
     SiteHandedOver, LostSiteRetired, LostWriteDropped, LostTransactionTorn, UnacceptedRowsRefused,
     Shed, Prefetched, WallClockJumped,
     // From here on, only runs that must be asked for by name reach them.
-    LostBeforeFence, LostAtFence, LostAtSwitch, LeftoverKept,
+    LostBeforeFence, DifferenceWritten, LostAtFence, LostAtSwitch, LeftoverKept,
     UniqueIndexMade, UniqueIndexRefused, DuplicateRefused, WriteRefusedByTrial, TrialExpired,
     Suspended, Witnessed, Carried,
 }

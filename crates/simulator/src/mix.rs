@@ -37,6 +37,7 @@ pub struct Mix {
     pub(crate) has_everything: bool,
     /// Whether they make unique indexes, and the nodes build all indexes.
     pub(crate) has_unique_indexes: bool,
+    pub(crate) has_counters: bool,
     /// Whether there are no sessions but those that a script opens.
     pub(crate) has_scripted_sql: bool,
     pub(crate) has_upgrade: bool,
@@ -82,6 +83,7 @@ impl Mix {
             has_sql: false,
             has_everything: false,
             has_unique_indexes: false,
+            has_counters: false,
             has_scripted_sql: false,
             has_upgrade: false,
             faults: Faults::default(),
@@ -122,6 +124,11 @@ impl Mix {
         // The schema alone is more rows than some seeds allow.
         self.tuning.limits.transaction_rows_max = Tuning::default().limits.transaction_rows_max;
         Self { has_sql: true, habits: Habits::default(), ..self }
+    }
+
+    /// For a mix with SQL clients. Half of their requests run under `tidemark.counters`.
+    pub fn with_counters(self) -> Self {
+        Self { has_counters: true, ..self }
     }
 
     /// For scripts that send SQL of their own. They judge the answers themselves, and do not [finish](crate::Simulation::finish).
@@ -339,6 +346,7 @@ impl Mix {
             has_sql: false,
             has_everything: false,
             has_unique_indexes: false,
+            has_counters: false,
             has_scripted_sql: false,
             faults: draw_faults(dice),
             weather: draw_weather(dice),

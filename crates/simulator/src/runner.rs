@@ -48,6 +48,14 @@ pub fn run_sql_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_sql())
 }
 
+/// A run with SQL clients that use counters. Every fourth one is mixed.
+pub fn run_counter_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| match seed % 4 {
+        0 => Mix::draw(seed).with_everything(seed).with_counters(),
+        _ => Mix::draw(seed).with_sql().with_counters(),
+    })
+}
+
 /// A run with SQL clients, while the order of the sites is changed.
 pub fn run_sql_reshaping_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_sql().with_reshaping(seed))

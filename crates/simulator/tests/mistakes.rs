@@ -8,8 +8,8 @@ use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{
-    Failure, Mix, Report, run_carrying_seed, run_cursor_seed, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed,
-    run_retiring_seed, run_seed, run_sql_seed, run_upgrading_seed,
+    Failure, Mix, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_mixed_loss_seed, run_mixed_seed,
+    run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed, run_upgrading_seed,
 };
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
@@ -396,6 +396,14 @@ fn sql_clients_alone_catch_wrong_answers() {
         let caught = failures.find(|failure| failure.violation.concern == Serializability).expect("nothing caught it");
         run_sql_seed(caught.seed).unwrap();
     }
+}
+
+#[test]
+fn ignoring_the_bounds_of_counters_is_caught() {
+    let run = |seed| tidemark_sql::Mistake::IgnoreBounds.plant(|| run_counter_seed(seed));
+    let catch = |seed| run(seed).err().filter(|it| it.violation.concern == Serializability);
+    let (_, caught) = search::first_find(0..SEEDS_MAX as u64, catch).expect("nothing caught it");
+    run_counter_seed(caught.seed).unwrap();
 }
 
 #[test]

@@ -3,9 +3,9 @@
 mod search;
 
 use tidemark_simulator::{
-    Failure, Path, Report, run_carrying_seed, run_cursor_seed, run_even_seed, run_lines_seed, run_mixed_seed,
-    run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
-    run_upgrading_seed,
+    Failure, Path, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed, run_lines_seed,
+    run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed,
+    run_sudden_loss_seed, run_upgrading_seed,
 };
 
 const SEEDS: u64 = 1000;
@@ -53,6 +53,14 @@ fn sql_clients_are_told_the_truth_while_the_order_of_the_sites_changes() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let summary = run_seeds_with(run_sql_reshaping_seed, 0..40, threads, 3);
     assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn a_transaction_with_counters_tests_their_bounds_and_adds_to_them() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_counter_seed, 0..60, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.coverage.count(Path::DifferenceWritten) > 0, "{summary}");
 }
 
 #[test]

@@ -72,6 +72,8 @@ pub struct Answer {
     pub won: Option<RowVersion>,
     /// If there are any, **the transaction must not commit**. Run it again once they have passed.
     pub unvalidated: Vec<Validation>,
+    /// See [`crate::Caller::has_counters`].
+    pub shown: Option<crate::counters::Shown>,
 }
 
 /// A row's key, and a value of its `_version`.

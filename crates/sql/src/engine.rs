@@ -56,6 +56,11 @@ pub struct Caller<'run> {
     pub may_spool: bool,
     /// If they are set, the statement is planned by these. Otherwise they are set to what it was planned by, if that is anything.
     pub guesses: Option<&'run mut Option<Box<Guesses>>>,
+    /// Whether the session's [counters](crate::counters) apply. The answer says what they have shown, if it `may_be_replayed`.
+    pub has_counters: bool,
+    pub may_be_replayed: bool,
+    /// What they showed when the client was answered.
+    pub shown: Option<&'run crate::counters::Shown>,
 }
 
 type OwnedPlanKey = (Box<str>, Box<[Type]>);

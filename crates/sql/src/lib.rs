@@ -21,6 +21,7 @@ mod catalog;
 mod cleanup;
 mod command;
 mod compile;
+pub mod counters;
 mod ddl;
 mod drawing;
 mod dump;
@@ -29,6 +30,8 @@ mod error;
 mod feed_cursor;
 mod indexing;
 mod mending;
+#[cfg(debug_assertions)]
+mod mistake;
 mod naming;
 pub mod outline;
 mod plan;
@@ -63,9 +66,11 @@ pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, listed_column
 pub use engine::{Caller, Engine};
 pub use error::Error;
 pub use indexing::{ALL_ROWS, unbuilt_indexes};
+#[cfg(debug_assertions)]
+pub use mistake::Mistake;
 pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, table_name, table_names};
 pub use role::{Grantee, Group, Rights, Role, Verifier};
-pub use run::take_changed_rows;
+pub use run::{take_changed_rows, take_counter_conflict};
 pub use sampling::Guesses;
 pub use spool::Spool;
 pub use survey::{Finding as SurveyFinding, Survey};

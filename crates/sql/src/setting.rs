@@ -94,6 +94,9 @@ pub const PREFER_LEADER: &str = "tidemark.prefer_leader";
 /// While it is on, a long write whose rows keep changing may make any number of other writes wait, instead of being refused.
 pub const HOLD_WRITES: &str = "tidemark.hold_writes";
 
+/// A list of columns. See [`crate::counters`].
+pub const COUNTERS: &str = "tidemark.counters";
+
 /// See [`Scope`].
 pub const SCOPE: &str = "tidemark.scope";
 
@@ -226,6 +229,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.after", Kind::Field("")),
     quiet(AT, Kind::Field("")),
     quiet(AWAIT_STANDBY, Kind::Field("off")),
+    quiet(COUNTERS, Kind::Free("")),
     quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),
     quiet("tidemark.max_lag", Kind::Field("")),

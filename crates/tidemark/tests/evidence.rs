@@ -94,6 +94,11 @@ fn bench_keeps_the_invariants_in_every_style_and_reports_from_receipts() {
         }
     }
 
+    for style in ["wide", "orm", "locking"] {
+        let load = "--mix book=9,cancel=3 --rate 200 --terminals 60 --warmup 0 --seconds 1 --seed 1 --skew 3";
+        cluster.run(&format!("{bench} --no-load --style {style} --counters {load}"));
+    }
+
     // Even a booking that finds its slot taken has seven statements after its BEGIN.
     let load = "--mix book=1 --rate 50 --terminals 60 --warmup 0 --seconds 1 --seed 1";
     cluster.run(&format!("{bench} --no-load --style careful --pause 20 {load} --json out"));

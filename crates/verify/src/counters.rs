@@ -15,7 +15,7 @@ pub const PLANS: &str = "verify_plans";
 /// The keys below this start with a counter of 1, and keep selling out. The others start far from 0.
 pub const SCARCE_KEYS: i64 = 2;
 
-/// One query string.
+/// One query string, or a block.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CounterAttempt {
     /// All attempts at one request share it.
@@ -23,6 +23,10 @@ pub struct CounterAttempt {
     /// Each with its fragment, among the layout's `counters`.
     pub steps: Vec<(FragmentIndex, CounterAction)>,
     pub repeat: bool,
+    /// Whether it is a block under `tidemark.counters`, which writes back what it has computed. It is judged as the additions that it
+    /// meant, and only by the sign of each `free` that it was shown in the stock.
+    #[serde(default)]
+    pub writes_back: bool,
     pub node: NodeIndex,
     pub start: Time,
     pub end: Time,
@@ -43,6 +47,11 @@ pub enum CounterAction {
     },
     Read {
         key: i64,
+    },
+    /// Returns the keys and the counters, but not their writers.
+    Look {
+        from: i64,
+        to: i64,
     },
     /// Stops at 0. If there is no row, it makes one with [`first_count`] instead. Returns the row.
     Add {

@@ -29,6 +29,8 @@ pub struct Interactive {
     pub long_from: Option<usize>,
     /// How often it has dropped its writes for their size.
     drops: u8,
+    /// What its calls keep of the counters that they have shown.
+    shown_bytes: usize,
     /// It has written or used FOR UPDATE.
     pub has_written: bool,
     /// The rows that it has queued for, with FOR UPDATE.
@@ -72,6 +74,7 @@ impl Interactive {
             has_just_replayed: false,
             long_from: None,
             drops: 0,
+            shown_bytes: 0,
             has_written: false,
             queued_rows: Vec::new(),
             answered_rows: 0,
@@ -126,7 +129,7 @@ impl Interactive {
 
     /// Roughly the memory that its writes take.
     pub fn footprint(&self) -> usize {
-        self.snapshot.footprint()
+        self.snapshot.footprint() + self.shown_bytes
     }
 
     /// Whether it has queued for the row, or written it.
@@ -214,6 +217,11 @@ impl Interactive {
 
     /// Keeps what will be needed if this answer, which the client is about to be given, turns out to have changed.
     pub fn note_answered(&mut self, answer: &mut Answer) {
+        if let Some(shown) = &answer.shown {
+            // A retry need not keep others from a row whose number may change.
+            answer.notes.reads.retain(|read| !shown.has_row(&read.key));
+            self.shown_bytes += shown.footprint();
+        }
         if self.reads.len() < CALLS_WITH_READS_MAX {
             self.reads.push(CallReads { are_shown: shows_rows(answer), rows: std::mem::take(&mut answer.notes.reads) });
         }

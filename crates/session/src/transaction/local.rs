@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidemark_base::{Position, Stop, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, View};
 use tidemark_executor::{
-    Answer, Call, End, Guard, Identity, Report, Statement, catch_panic, errors, grantee_of, rights_of,
+    Answer, Call, End, Guard, Identity, Report, Run, Statement, catch_panic, errors, grantee_of, rights_of,
 };
 use tidemark_sql::{Error, Group, Rights, Tag};
 use tidemark_value::{SqlError, sqlstate};
@@ -158,9 +158,11 @@ impl Transaction {
         let needs_notes = matches!(self.remedy, Some(Remedy::CompareAndSet(_)));
         let is_one_piece = ending != Ending::StayOpen && self.interactive.is_none() && !needs_notes;
         let mut copies_read = CopiesRead::default();
+        // What ends here without an earlier answer only reads, and waits for nothing that counters could spare it.
+        let run = Run { has_counters: ending == Ending::StayOpen || self.has_answered(), ..attempt.run(rights) };
         let ran = match is_one_piece && self.demands.exactly_at.is_none() {
-            true => self.run_on_view(rights, attempt, &mut copies_read),
-            false => self.run_on_snapshot(rights, pool, attempt),
+            true => self.run_on_view(run, attempt, &mut copies_read),
+            false => self.run_on_snapshot(run, pool, attempt),
         };
         let (report, receipt) = match ran {
             // At the older position that it moved back to, one of its functions writes.
@@ -243,23 +245,22 @@ impl Transaction {
         }
     }
 
-    fn run_on_view(&self, rights: Rights, attempt: &Attempt, copies: &mut CopiesRead) -> Progress<(Report, Receipt)> {
-        let answer = done!(attempt.read(Workload::Read, self.demands.read, |access| {
-            attempt.run(rights).program(&self.program, 0, access)
-        }));
+    fn run_on_view(&self, run: Run, attempt: &Attempt, copies: &mut CopiesRead) -> Progress<(Report, Receipt)> {
+        let answer =
+            done!(attempt.read(Workload::Read, self.demands.read, |access| { run.program(&self.program, 0, access) }));
         let receipt = Receipt::of_read(&answer);
         *copies = answer.copies_read;
         Progress::Done((answer.value, receipt))
     }
 
-    fn run_on_snapshot(&mut self, rights: Rights, pool: Workload, attempt: &Attempt) -> Progress<(Report, Receipt)> {
+    fn run_on_snapshot(&mut self, run: Run, pool: Workload, attempt: &Attempt) -> Progress<(Report, Receipt)> {
         // A ROLLBACK TO may undo READ ONLY.
         let may_write = || self.program.calls.iter().any(|call| !call.read_only || call.nesting.is_some());
         let can_write = self.interactive.is_none() && may_write();
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, can_write)));
         let older_prefix = if let Some(Remedy::OlderPrefix(calls)) = &self.remedy { Some(calls) } else { None };
         let calls = Calls { program: &self.program, answered: self.answered, older_prefix };
-        interactive.run(&calls, &self.demands, attempt.run(rights), pool, attempt)
+        interactive.run(&calls, &self.demands, run, pool, attempt)
     }
 }
 

@@ -45,7 +45,8 @@ use tidemark_base::{Fragment, Moment, OwnerId, Position, SiteId, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest};
 use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Input, Program, Read, Statement, errors};
 use tidemark_sql::advisory::{Lock, LockCall};
-use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
+use tidemark_sql::setting::{COUNTERS, changed};
+use tidemark_value::{ChangedSettings, Result, SqlError, Timestamp, sqlstate};
 
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
 use self::draft::KeptDraft;
@@ -143,6 +144,8 @@ struct Demands {
     latest_max_lag: Option<Duration>,
     /// `tidemark.hold_writes`.
     may_hold_writes: bool,
+    /// The settings of its first call under `tidemark.counters`.
+    counters: Option<Arc<ChangedSettings>>,
     awaits_standby: bool,
 }
 
@@ -205,6 +208,7 @@ impl Transaction {
                 timeout: None,
                 latest_max_lag: None,
                 may_hold_writes: false,
+                counters: None,
                 awaits_standby: false,
             },
             interactive: None,
@@ -234,6 +238,16 @@ impl Transaction {
             let message = "tidemark.at cannot change between the queries of one transaction";
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message)
                 .with_hint("Set it before the first query. Statements that are sent together are one transaction."));
+        }
+        match (changed(demands.counters.as_deref(), COUNTERS), changed(settings.changed.as_deref(), COUNTERS)) {
+            (None, Some(_)) => demands.counters.clone_from(&settings.changed),
+            // A number that has been shown may yet be written back.
+            (before, now) if before != now => {
+                let message = "tidemark.counters cannot change once a query of the transaction has run under it";
+                return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message)
+                    .with_hint("Set it once, and before any savepoint that may be rolled back."));
+            }
+            _ => {}
         }
         // A driver may have opened the block long ago. A limit that is set inside it counts from the query that it is for.
         let max_lag = settings.freshness.max_lag;
@@ -415,7 +429,7 @@ impl Transaction {
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
             interactive.note_answered(answer);
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
-            call.guesses = answer.guesses.take();
+            (call.guesses, call.shown) = (answer.guesses.take(), answer.shown.take());
             if let Some(seen) = answer.counters_seen.take() {
                 call.supply.get_or_insert_default().counters_seen = Some(seen);
             }
@@ -543,7 +557,7 @@ impl Transaction {
         let (mut calls, mut failed) = (Vec::new(), Vec::new());
         for (index, call) in self.program.calls.iter().take(long_from).enumerate().filter(fits) {
             let nesting = call.nesting.filter(|_| has_all);
-            let call = Call { seen: None, won: None, nesting, ..call.clone() };
+            let call = Call { seen: None, won: None, shown: None, nesting, ..call.clone() };
             // An error ends a rehearsal, so such a call goes last.
             if self.failed_calls.binary_search(&index).is_ok() {
                 calls.push(Call { nesting, ..Call::new(Statement::plain("SELECT 1"), Input::Parameters(Vec::new())) });

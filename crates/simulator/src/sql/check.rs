@@ -6,7 +6,7 @@ use tidemark_base::{Mode, Placement, Position, SiteId};
 
 use super::loss::LostSite;
 use super::request::{Attempt, Request, Told, held};
-use super::statement::{Model, Statement};
+use super::statement::{Model, Statement, numbers};
 use crate::check::{Concern, Violation, ensure};
 use crate::coverage::{Coverage, Path};
 use crate::retiring::Remains;
@@ -90,6 +90,10 @@ impl Check<'_> {
             "23505" => self.may_meet_unique_index(request),
             "55000" => self.may_meet_unique_index(request) && message.contains("unique index"),
             "40001" => request.style.is_interactive,
+            "0A000" => {
+                let makes_index = |it: &Request| it.statements.iter().any(|it| matches!(it, Statement::CreateIndex(_)));
+                request.has_counters() && message.contains("an index uses it") && self.requests.iter().any(makes_index)
+            }
             "40003" => request.writes && !request.rolls_back,
             "22012" => request.statements.iter().any(|statement| matches!(statement, Statement::DivideByZero)),
             "42501" if message.ends_with("has been retired") => {
@@ -169,7 +173,7 @@ impl Check<'_> {
                 |it: &&Attempt| matches!(it.told, Told::Committed(told) if !is_read || told == Some(position));
             let runs = self.runs(request, position, &model);
             ensure!(!runs.is_empty(), Ownership, "Q{number} used rows that its site may not: {request:#?}");
-            let is_told = |due: &Vec<String>, attempt: &Attempt| attempt.answers == *due;
+            let is_told = |due: &Vec<String>, attempt: &Attempt| request.relied_on(&attempt.answers) == *due;
             let mut told = request.attempts.iter().filter(is_here);
             let run = match is_read {
                 true => told.all(|attempt| runs.iter().any(|(due, _)| is_told(due, attempt))).then_some(&runs[0]),
@@ -184,6 +188,10 @@ impl Check<'_> {
                 self.check_no_duplicate(number, position, &model, &request.statements)?;
                 coverage.reach_if(after.unique.len() > model.unique.len(), Path::UniqueIndexMade);
                 states.push((position, after.clone()));
+            }
+            if let [Statement::Look { key, .. }, Statement::WriteBack(..), ..] = &request.statements[..] {
+                let mut shown = told.filter_map(|attempt| numbers(&attempt.answers[0]).next());
+                coverage.reach_if(shown.any(|n| model.rows.get(key) != Some(&n)), Path::DifferenceWritten);
             }
             if !is_read {
                 model = after.clone();
@@ -211,7 +219,10 @@ impl Check<'_> {
                     Statement::Book { berth_owner, .. } if due.starts_with("[-1]") => {
                         !is_barred(placement, site, request, "berths", Some(berth_owner))
                     }
-                    _ if due == "DELETE 0" || matches!(statement, Statement::GetForUpdate(_)) => {
+                    _ if due == "DELETE 0"
+                        || due == " UPDATE 0"
+                        || matches!(statement, Statement::GetForUpdate(_) | Statement::Look { .. }) =>
+                    {
                         may_read(placement, site, request, statement)
                     }
                     _ => may_read(placement, site, request, statement) && may_write(placement, site, statement),

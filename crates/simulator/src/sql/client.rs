@@ -7,7 +7,7 @@ use tidemark_core::Ticket;
 use tidemark_session::protocol::Frame;
 
 use super::host::SimulatedSession;
-use super::request::{Attempt, Exchange, Told};
+use super::request::{Attempt, Exchange, Request, Told};
 use super::wire::{self, Reply};
 
 /// The command tags that are not answers to a request's own statements.
@@ -45,10 +45,10 @@ pub struct Sending {
 
 impl Sending {
     /// The messages to send next, unless the attempt is over.
-    pub fn next_exchange(&mut self) -> Option<Vec<Frame>> {
-        let Exchange { frames, ends_transaction } = self.unsent.pop_front()?;
+    pub fn next_exchange(&mut self, request: &Request) -> Option<Vec<Frame>> {
+        let Exchange { frames, ends_transaction, is_written_back } = self.unsent.pop_front()?;
         self.is_ending = ends_transaction;
-        Some(frames)
+        Some(if is_written_back { request.write_back(&request.attempts.last()?.answers) } else { frames })
     }
 
     /// Takes note of a reply in the record of the `attempt`. Returns whether the exchange is over.
@@ -70,7 +70,11 @@ impl Sending {
             Reply::Ready(is_idle) => {
                 match attempt.told {
                     Told::Error { .. } => {
-                        let rollback = Exchange { frames: vec![wire::query("ROLLBACK")], ends_transaction: false };
+                        let rollback = Exchange {
+                            frames: vec![wire::query("ROLLBACK")],
+                            ends_transaction: false,
+                            is_written_back: false,
+                        };
                         self.unsent = (!is_idle).then_some(rollback).into_iter().collect();
                     }
                     _ if self.is_ending && self.rolls_back => {

@@ -119,7 +119,8 @@ impl Simulation {
 
     fn draw_clients(&mut self) -> Habits {
         let sites: Vec<_> = self.placement().sites().collect();
-        let habits = Habits::draw(&mut self.dice, sites.len());
+        let mut habits = Habits::draw(&mut self.dice, sites.len());
+        habits.has_counters = self.mix.has_counters;
         for &site in sites.iter().cycle().take(sites.len() * habits.clients_per_site) {
             let is_reader = self.sql().clients.len() >= sites.len() && self.dice.chance(0.2);
             self.sql().clients.push(Client { site, is_reader, connection: None, sending: None, next: None });
@@ -271,10 +272,11 @@ impl Simulation {
         if self.sql().clients[index].sending.is_none() && !self.begin_attempt(index) {
             return Ok(());
         }
-        let Client { connection: Some(connection), sending: Some(sending), .. } = &mut self.sql().clients[index] else {
+        let SqlClients { clients, requests, .. } = self.sql();
+        let Client { connection: Some(connection), sending: Some(sending), .. } = &mut clients[index] else {
             unreachable!("an attempt ends when its connection does");
         };
-        let Some(frames) = sending.next_exchange() else { return Ok(()) };
+        let Some(frames) = sending.next_exchange(&requests[sending.request]) else { return Ok(()) };
         connection.session.port.borrow_mut().from_client.extend(frames);
         let (node, address) = (connection.node, Address(index, connection.number));
         let impatient = self.sql().habits.as_ref().map_or(0.0, |habits| habits.impatient);
@@ -350,7 +352,7 @@ impl Simulation {
             used.site == *site && used.writes && used.attempts.iter().any(|it| matches!(it.told, Told::Committed(_)))
         };
         let used_id = requests.iter().rev().take(20).filter(is_used).find_map(|used| used.request_id);
-        if request.writes && used_id.is_some() && self.dice.chance(0.03) {
+        if request.writes && !request.has_counters() && used_id.is_some() && self.dice.chance(0.03) {
             request.statements.sort_by_key(|statement| !matches!(statement, Statement::Receipt { .. }));
             request.request_id = used_id;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_base::{Mode, NodeId, Placement, Position, SiteId};
 use tidemark_session::protocol::Frame;
 
-use super::statement::{FIRST_SLOT, Key, Statement, TABLES};
+use super::statement::{BOUND, FIRST_SLOT, Key, Statement, TABLES, numbers};
 use super::wire;
 use crate::dice::Dice;
 
@@ -74,6 +74,8 @@ pub struct Exchange {
     pub frames: Vec<Frame>,
     /// Whether the transaction has ended once this has succeeded.
     pub ends_transaction: bool,
+    /// Set if its frames can be made only once the statement before it has been answered.
+    pub is_written_back: bool,
 }
 
 /// How one seed's clients behave.
@@ -91,6 +93,8 @@ pub struct Habits {
     pub has_everything: bool,
     /// Whether indexes may be unique, and statements read through them and give rows equal values.
     pub has_unique_indexes: bool,
+    /// Whether half of the requests run under `tidemark.counters`.
+    pub has_counters: bool,
 }
 
 impl Habits {
@@ -107,6 +111,7 @@ impl Habits {
             impatient: dice.pick(&[0.0, 0.1]),
             has_everything: false,
             has_unique_indexes: false,
+            has_counters: false,
         }
     }
 }
@@ -123,6 +128,9 @@ impl Drawing<'_> {
     /// `known` is a position that some site has acknowledged.
     pub fn request(&mut self, number: usize, is_reader: bool, known: Position) -> Request {
         let writes = !is_reader && !self.dice.chance(self.habits.read_only);
+        if self.habits.has_counters && self.dice.chance(0.5) {
+            return self.request_with_counters(number, writes);
+        }
         let mut statements: Vec<_> = (0..self.dice.within(1..=3)).map(|_| self.statement(writes)).collect();
         if writes {
             let receipt = Statement::Receipt { site: self.placement.site_name(self.site).into(), request: number };
@@ -154,6 +162,35 @@ impl Drawing<'_> {
             timeout: dice.chance(habits.impatient).then(|| dice.millis(1..=300)),
             style,
             ..Request::new(*site, statements, writes)
+        }
+    }
+
+    fn request_with_counters(&mut self, number: usize, writes: bool) -> Request {
+        let (is_interactive, mut statements) = (self.dice.chance(0.8), Vec::new());
+        for _ in 0..self.dice.within(1..=3) {
+            let table = self.dice.pick(&TABLES);
+            let (any, own) = (self.key(table, |mode| mode != Mode::Report), self.key(table, Mode::is_writable));
+            // Other requests mostly add, so this keeps the numbers about their bound.
+            let (amount, for_update) = (self.dice.below(12) as i64 - 9, self.dice.chance(0.3));
+            let showing = match self.dice.below(if writes { 20 } else { 7 }) {
+                0..4 => Statement::Look { key: any, for_update: false },
+                4..6 => Statement::LookAtAll { table, owner: any.owner },
+                6 => Statement::IsAbove(any, self.dice.pick(&[0, BOUND, 30])),
+                7 => Statement::Delete(own.clone()),
+                8 => Statement::Add { key: own.clone(), amount: 1, shows_result: false },
+                9..12 => Statement::Shift(own.clone(), amount),
+                _ => Statement::Look { key: own.clone(), for_update },
+            };
+            let shows_own = matches!(&showing, Statement::Look { key, .. } | Statement::Shift(key, _) if *key == own);
+            statements.push(showing);
+            statements.extend((shows_own && writes && is_interactive).then_some(Statement::WriteBack(own, amount)));
+        }
+        let site = self.placement.site_name(self.site).into();
+        statements.extend(writes.then_some(Statement::Receipt { site, request: number }));
+        Request {
+            request_id: self.dice.chance(self.habits.named).then_some(number),
+            style: Style { is_block: true, is_interactive, is_prepared: self.dice.chance(0.5) },
+            ..Request::new(self.site, statements, writes)
         }
     }
 
@@ -223,12 +260,37 @@ impl Request {
         Self { statements, request_id: self.request_id.map(|_| number), attempts: Vec::new(), ..*self }
     }
 
+    pub fn has_counters(&self) -> bool {
+        self.statements.iter().any(Statement::uses_counter)
+    }
+
+    /// What is judged of an attempt's `answers`.
+    pub fn relied_on(&self, answers: &[String]) -> Vec<String> {
+        let before = [""].into_iter().chain(answers.iter().map(String::as_str));
+        let judged = answers.iter().zip(before).enumerate();
+        let judge = |(at, (answer, before)): (usize, (&String, &str))| {
+            self.statements.get(at).map_or_else(|| answer.clone(), |it| it.relied_on(answer, before))
+        };
+        judged.map(judge).collect()
+    }
+
+    /// The frames of the [`Statement::WriteBack`] that follows these `answers`.
+    pub fn write_back(&self, answers: &[String]) -> Vec<Frame> {
+        let Statement::WriteBack(key, amount) = &self.statements[answers.len()] else { unreachable!("it is next") };
+        let shown = answers.last().and_then(|answer| numbers(answer).next()).unwrap_or(0);
+        vec![wire::query(&Statement::WriteBack(key.clone(), shown + amount).literal_sql())]
+    }
+
     /// All that the client sends for one attempt, if no error comes. `prepared` has the statements of its connection.
     pub fn exchanges(&self, prepared: &mut BTreeSet<String>) -> VecDeque<Exchange> {
         let mut steps: Vec<Vec<(String, Vec<String>)>> = Vec::new();
         let plain = |text: &str| (text.to_owned(), Vec::new());
         steps.extend(self.style.is_block.then(|| vec![plain("BEGIN")]));
         for (index, statement) in self.statements.iter().enumerate() {
+            if matches!(statement, Statement::WriteBack(..)) {
+                steps.push(Vec::new());
+                continue;
+            }
             let sql = if self.style.is_prepared { statement.sql() } else { plain(&statement.literal_sql()) };
             let mut step = match self.after.filter(|&(at, _)| at == index) {
                 Some((_, after)) => {
@@ -243,6 +305,10 @@ impl Request {
             steps.push(step);
         }
         steps.extend(self.style.is_block.then(|| vec![plain(if self.rolls_back { "ROLLBACK" } else { "COMMIT" })]));
+        if self.has_counters() {
+            let columns = TABLES.map(|table| format!("{table}.n:{BOUND}")).join(",");
+            steps[0].push(plain(&format!("SET LOCAL tidemark.counters = '{columns}'")));
+        }
         if let Some(number) = self.request_id {
             steps[0].insert(0, plain(&format!("SET tidemark.request_id = 'request-{number}'")));
         }
@@ -252,14 +318,15 @@ impl Request {
 
         let timeout_ms = self.timeout.unwrap_or_default().as_millis();
         let settings = format!("SET tidemark.scope = 'held'; SET statement_timeout = {timeout_ms}");
-        let exchange = |frames, ends_transaction| Exchange { frames, ends_transaction };
+        let exchange = |frames, ends_transaction| Exchange { frames, ends_transaction, is_written_back: false };
         let mut exchanges = VecDeque::from([exchange(vec![wire::query(&settings)], false)]);
         for (index, step) in steps.iter().enumerate() {
             let frames = match self.style.is_prepared {
                 true => wire::pipeline(step, prepared),
                 false => vec![wire::query(&step.iter().map(|(text, _)| &text[..]).collect::<Vec<_>>().join("; "))],
             };
-            exchanges.push_back(exchange(frames, index + 1 == steps.len()));
+            exchanges
+                .push_back(Exchange { is_written_back: step.is_empty(), ..exchange(frames, index + 1 == steps.len()) });
         }
         exchanges.push_back(exchange(vec![wire::query("SHOW tidemark.position")], false));
         exchanges

@@ -9,6 +9,8 @@ pub const RECEIPT_MARK: &str = "receipt#";
 /// Where a site may be lost, the ids of `slots` begin here, so that a key on a disk shows which table it is of.
 pub const FIRST_SLOT: u8 = 100;
 pub const READER: &str = "auditor";
+/// Of `n`, where it is a counter.
+pub const BOUND: i64 = 10;
 
 /// The primary key of a row, with its table.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +28,19 @@ pub enum Statement {
     GetForUpdate(Key),
     /// Only compares the value, so a summary of the row can answer it.
     IsAbove(Key, i64),
+    /// This and the next three run under `tidemark.counters`. Of each number, only its [`side`] is judged.
+    Look {
+        key: Key,
+        for_update: bool,
+    },
+    LookAtAll {
+        table: &'static str,
+        owner: String,
+    },
+    /// Adds to the row if it is there, and shows the result.
+    Shift(Key, i64),
+    /// Follows a statement that shows the row, and assigns that number plus this one. It is judged as an addition.
+    WriteBack(Key, i64),
     /// Names no owner, so it covers all that the site holds.
     Sum(&'static str),
     /// Inserts the row or adds to it. If it shows the result, a block that contains it can conflict.
@@ -85,7 +100,32 @@ fn schema() -> String {
     format!("{tables} {receipts} {function}; CREATE ROLE {READER} IN ROLE tidemark_reader")
 }
 
+/// All that a transaction relies on of a counter.
+pub fn side(n: i64) -> String {
+    format!("{:?}", n.cmp(&BOUND))
+}
+
+/// The numbers in an answer that has one column.
+pub fn numbers(answer: &str) -> impl Iterator<Item = i64> {
+    answer.split(' ').filter_map(|row| row.strip_prefix('[')?.strip_suffix(']')?.parse().ok())
+}
+
 impl Statement {
+    pub fn uses_counter(&self) -> bool {
+        matches!(self, Self::Look { .. } | Self::LookAtAll { .. } | Self::Shift(..) | Self::WriteBack(..))
+    }
+
+    /// What its `answer` tells the client to rely on, after the one `before`.
+    pub fn relied_on(&self, answer: &str, before: &str) -> String {
+        let tag = answer.rsplit("] ").next().unwrap_or_default();
+        let sides: String = match self {
+            Self::WriteBack(_, amount) => numbers(before).map(|n| side(n + amount)).collect(),
+            _ if self.uses_counter() => numbers(answer).map(side).collect(),
+            _ => return answer.to_owned(),
+        };
+        format!("{sides} {tag}")
+    }
+
     /// Its text, and the values of its parameters.
     pub fn sql(&self) -> (String, Vec<String>) {
         let (row, of) = ("WHERE port = $1 AND id = $2", |key: &Key| vec![key.owner.clone(), key.id.to_string()]);
@@ -97,6 +137,19 @@ impl Statement {
                 (format!("SELECT n > $3 FROM {} {row}", key.table), [of(key), vec![bound.to_string()]].concat())
             }
             Self::GetForUpdate(key) => (format!("SELECT n FROM {} {row} FOR UPDATE", key.table), of(key)),
+            Self::Look { key, for_update: false } => Self::Get(key.clone()).sql(),
+            Self::Look { key, for_update: true } => Self::GetForUpdate(key.clone()).sql(),
+            Self::LookAtAll { table, owner } => {
+                (format!("SELECT n FROM {table} WHERE port = $1 ORDER BY id"), vec![owner.clone()])
+            }
+            Self::Shift(key, amount) => {
+                let text = format!("UPDATE {} SET n = n + $3 {row} RETURNING n", key.table);
+                (text, [of(key), vec![amount.to_string()]].concat())
+            }
+            // Its client has added the number that it was shown.
+            Self::WriteBack(key, n) => {
+                (format!("UPDATE {} SET n = $3 {row}", key.table), [of(key), vec![n.to_string()]].concat())
+            }
             Self::Sum(table) => (format!("SELECT count(*), coalesce(sum(n), 0) FROM {table}"), Vec::new()),
             Self::Add { key, amount, shows_result } => {
                 let (table, returning) = (key.table, if *shows_result { "RETURNING n" } else { "" });
@@ -159,9 +212,9 @@ impl Statement {
     /// Whether it reads any rows of a table and owner for which `is_wanted`. No owner stands for all.
     pub fn reads(&self, is_wanted: impl Fn(&str, Option<&str>) -> bool) -> bool {
         match self {
-            Self::Get(key) | Self::IsAbove(key, _) => is_wanted(key.table, Some(&key.owner)),
+            Self::Get(key) | Self::IsAbove(key, _) | Self::Look { key, .. } => is_wanted(key.table, Some(&key.owner)),
             Self::Sum(table) => is_wanted(table, None),
-            Self::Find { table, owner, .. } => is_wanted(table, Some(owner)),
+            Self::Find { table, owner, .. } | Self::LookAtAll { table, owner } => is_wanted(table, Some(owner)),
             Self::Book { berth_owner, .. } => is_wanted("berths", Some(berth_owner)),
             _ => false,
         }
@@ -174,6 +227,9 @@ impl Statement {
             | Self::Add { key, .. }
             | Self::Set(key, _)
             | Self::Delete(key)
+            | Self::Look { key, for_update: true }
+            | Self::Shift(key, _)
+            | Self::WriteBack(key, _)
             | Self::Book { slot: key, .. } => Some(key),
             _ => None,
         }
@@ -204,6 +260,12 @@ impl Model {
                 Some(n) => format!("[{}] SELECT 1", if n > bound { "t" } else { "f" }),
                 None => "SELECT 0".into(),
             },
+            Statement::Look { key, .. } => self.shift(key, 0, "SELECT"),
+            Statement::Shift(key, amount) | Statement::WriteBack(key, amount) => self.shift(key, *amount, "UPDATE"),
+            Statement::LookAtAll { table, owner } => {
+                let rows = self.rows.iter().filter(|(key, _)| key.table == *table && key.owner == *owner);
+                format!("{} SELECT {}", String::from_iter(rows.clone().map(|(_, &n)| side(n))), rows.count())
+            }
             Statement::Sum(table) => {
                 let (count, sum) = self.total(|key| key.table == *table && is_held(table, &key.owner));
                 format!("[{count},{sum}] SELECT 1")
@@ -255,6 +317,12 @@ impl Model {
             Statement::MakeSchema | Statement::DivideByZero => "no commit".into(),
             Statement::Receipt { .. } => "INSERT 0 1".into(),
         }
+    }
+
+    fn shift(&mut self, key: &Key, amount: i64, verb: &str) -> String {
+        let Some(n) = self.rows.get_mut(key) else { return format!(" {verb} 0") };
+        *n += amount;
+        format!("{} {verb} 1", side(*n))
     }
 
     fn add(&mut self, key: &Key, amount: i64) -> i64 {

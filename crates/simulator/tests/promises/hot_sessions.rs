@@ -9,6 +9,7 @@ use tidemark_simulator::{Fault, Mix, ScriptedSession, Simulation};
 
 use crate::cluster::{millis, start_with};
 
+mod counters;
 mod crowds;
 mod handovers;
 

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Detail, Fragment, Placement, Summary};
-use tidemark_value::{Value, key, row};
+use tidemark_value::{Numeric, Value, key, row};
 
 use super::{IndexForm, Table};
 use crate::error::{Checked, fail, sqlstate};
@@ -113,6 +113,18 @@ pub fn summarize(value: &Bytes, summary: &Summary) -> Bytes {
                 Detail::Whole => out.extend_from_slice(reader.skip()?),
                 Detail::Clamped { low, high } => match reader.read()? {
                     Value::Int(number) => row::encode(&Value::Int(number.max(low).min(high)), &mut out),
+                    Value::Numeric(number) if number.is_finite() => {
+                        // A number that equals a bound is kept as that bound, whatever its scale.
+                        let (low, high) = (Numeric::from(low), Numeric::from(high));
+                        let kept = if number <= low {
+                            low
+                        } else if number >= high {
+                            high
+                        } else {
+                            number
+                        };
+                        row::encode(&Value::Numeric(kept), &mut out);
+                    }
                     other => row::encode(&other, &mut out),
                 },
             }

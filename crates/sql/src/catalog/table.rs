@@ -115,6 +115,8 @@ pub struct Table {
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
+    #[cbor(skip)]
+    pub limits: crate::counters::Limits,
 }
 
 /// Why no `_version` that a client has can be that of another row with the same id.
@@ -249,6 +251,7 @@ impl Table {
             has_wide_rows: false,
             awaits_restore: false,
             rules_on_trial: vec![],
+            limits: Default::default(),
             rows_since: None,
             earlier_floors: None,
             made_by: None,

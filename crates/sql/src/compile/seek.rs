@@ -102,6 +102,7 @@ impl Scan {
             decodes: vec![true; table.stored.len()],
             expected_version: None,
             needs: None,
+            numbers: vec![],
             table,
             row,
         }

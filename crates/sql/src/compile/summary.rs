@@ -6,7 +6,9 @@
 
 use tidemark_base::{Detail, Summary};
 
-use crate::plan::{Comparison, Expr, Needs, Scan, Slot, Use};
+use crate::catalog::Table;
+use crate::counters::is_number;
+use crate::plan::{Comparison, Expr, Needs, NumberUse, Scan, Slot, Use};
 
 /// The other operand is copied, and computed once more for each scan, so it must be small.
 const OPERAND_NODES_MAX: usize = 32;
@@ -52,4 +54,31 @@ pub fn needs<'uses>(scan: &Scan, uses: &dyn Fn(usize) -> &'uses [Use], vary: &im
         }
     }
     Some(Needs { fixed, compared })
+}
+
+/// On the same terms.
+pub fn numbers<'uses>(
+    table: &Table,
+    uses: &dyn Fn(usize) -> &'uses [Use],
+    vary: &impl Fn(Slot) -> bool,
+) -> Vec<NumberUse> {
+    let number = |(&column, stored_as): (&usize, u16)| {
+        let steady = |one: &Use| one.compared.clone().filter(|(_, other)| other.is_steady(vary));
+        let compared = Vec::from_iter(uses(column).iter().filter_map(steady));
+        (compared.len() < uses(column).len()).then_some(NumberUse { column, stored_as, compared })
+    };
+    table
+        .stored
+        .iter()
+        .zip(0..)
+        .filter(|&(&column, _)| is_number(table.columns[column].of))
+        .filter_map(number)
+        .collect()
+}
+
+/// Those that the `RETURNING` of a write uses, whose row is at this slot.
+pub fn returned_numbers(table: &Table, row: Slot, returning: &[Expr]) -> Vec<NumberUse> {
+    let (mut read, whole) = (Default::default(), [Use { slot: row, compared: None }]);
+    returning.iter().for_each(|expr| expr.add_slots_read(&mut read));
+    numbers(table, &|column| if read.contains(&(row + column)) { &whole[..] } else { &[] }, &|_| true)
 }

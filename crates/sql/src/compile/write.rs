@@ -355,8 +355,10 @@ impl Compiler<'_> {
         let keeps_snapshot = self.uses.reads > reads;
         self.scopes.pop();
         let references = self.references(&table, &kind)?;
+        let returned_numbers = super::summary::returned_numbers(&table, row, &returning);
         Ok((
             Write {
+                returned_numbers,
                 table,
                 row,
                 kind,

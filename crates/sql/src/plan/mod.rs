@@ -24,7 +24,7 @@ pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, Subque
 pub use formulas::Formulas;
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input, Kept,
-    LateOutputs, Locks, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
+    LateOutputs, Locks, Needs, NumberUse, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
 pub use reach::{Hiding, KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
@@ -96,7 +96,6 @@ pub enum Action {
     Nothing(Tag),
 }
 
-#[expect(clippy::large_enum_variant, reason = "there is one for each statement, and a box would cost each run a step")]
 #[derive(Clone)]
 pub enum Data {
     Select(Select),

@@ -331,6 +331,18 @@ pub struct Scan {
     pub expected_version: Option<Expr>,
     /// Set if a summary of each row will do.
     pub needs: Option<Box<Needs>>,
+    /// Empty for the rows that a statement writes.
+    pub numbers: Vec<NumberUse>,
+}
+
+/// A column that could be a [counter](crate::counters), and whose value is used, and not only compared.
+#[derive(Clone)]
+pub struct NumberUse {
+    pub column: usize,
+    /// Its number in the stored row.
+    pub stored_as: u16,
+    /// With values that are known when the scan starts.
+    pub compared: Vec<(Comparison, Expr)>,
 }
 
 /// How much of each row a scan uses. Columns go by their numbers in the stored row.
@@ -342,6 +354,10 @@ pub struct Needs {
 }
 
 impl Scan {
+    pub fn number(&self, column: usize) -> Option<&NumberUse> {
+        self.numbers.iter().find(|used| used.column == column)
+    }
+
     #[inline]
     pub fn index(&self) -> Option<&Index> {
         self.index.map(|index| &self.table.indexes[index])

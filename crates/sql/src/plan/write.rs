@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Expr, Input, Reach, References, Scan, Select, Slot};
+use super::{Expr, Input, NumberUse, Reach, References, Scan, Select, Slot};
 use crate::catalog::Table;
 
 #[derive(Clone)]
@@ -17,6 +17,7 @@ pub struct Write {
     pub generations: Vec<(usize, Expr)>,
     pub references: Option<Box<References>>,
     pub returning: Vec<Expr>,
+    pub returned_numbers: Vec<NumberUse>,
     pub memos: Vec<Slot>,
     /// As [`Select::outline`].
     pub outline: usize,

@@ -104,7 +104,7 @@ impl<'run> Machine<'run> {
         };
         let mut left = wanted;
         self.scan(&Reading { scan, filter, direction: input.direction, writing: false }, wanted, &mut |machine, key| {
-            if input.for_update {
+            if input.for_update && machine.wants_rows(scan)? {
                 machine.access.note_for_update(key, &mut scan.table.indexes_with_entries());
             }
             let count = follow(machine, left)?;

@@ -13,12 +13,14 @@
 //! - Writes: `write` and `joined_write`, with `constraints`, `references`, `row_identity` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
+//!   `counters` has a replay show the numbers that its client saw, and turns what is written back into differences.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
 mod activity;
 mod agreement;
 mod combination;
 mod constraints;
+mod counters;
 mod cursor;
 mod dumped_counter;
 mod expansion;
@@ -63,6 +65,7 @@ use std::sync::Arc;
 use tidemark_base::{Access, Scope, Stop};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 
+pub use counters::take_counter_conflict;
 pub use expr::evaluate_constant;
 pub use formulas::{describe_entry, index_entry};
 pub use locked_rows::{note_all_rows_gone, take_changed_rows};
@@ -126,6 +129,9 @@ struct Machine<'run> {
     /// a scope may then keep no rows from it.
     is_guarding: bool,
     share: Option<Box<reach::Share>>,
+    /// Whether the session has named any. Without `counting` they are read exactly, as by the check of a constraint.
+    has_counters: bool,
+    counting: Option<Box<counters::Counting<'run>>>,
     key_changes: KeyChanges<'run>,
     access: &'run mut dyn Access,
     context: &'run mut Context,
@@ -179,7 +185,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, call_number, draws, grantee, level, may_spool, .. }: Caller,
+    Caller { rows_max, call_number, draws, grantee, level, may_spool, has_counters, may_be_replayed, shown, .. }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -205,6 +211,11 @@ pub fn run(
     }
     if machine.context.session.settings.is_some() {
         machine.enter_scope()?;
+    }
+    if machine.has_counters && has_counters {
+        // A client that gets no rows is shown no number, so what it assigns later is no difference.
+        let may_be_replayed = may_be_replayed && plan.description.columns.is_some();
+        machine.counting = Some(Box::new(counters::Counting::new(shown, may_be_replayed)));
     }
     let mut result = Buffer::new(&memory);
     machine.may_spool = may_spool && matches!(plan.action, Action::Data(Data::Select(_)));
@@ -237,25 +248,28 @@ pub fn run(
         ran = stack::with_stack(|| machine.enforce_references(0));
     }
     plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS * machine.rows_read + machine.spent));
-    if let Err(Error::Sql(error)) = &mut ran
-        && machine.rows_left == Some(0)
-        && (!result.rows.is_empty() || machine.spool.is_some())
-    {
-        blame_unfetched_row(error);
-    }
-    if let Err(Error::Sql(error)) = &mut ran
-        && !machine.notices.is_empty()
-    {
-        let earlier = last_notices(std::mem::take(&mut machine.notices));
-        let earlier = earlier.map(|notice| (notice.severity.as_str().to_owned(), notice.fields));
-        error.notices.get_or_insert_default().splice(..0, earlier);
+    if let Err(Error::Sql(error)) = &mut ran {
+        if machine.rows_left == Some(0) && (!result.rows.is_empty() || machine.spool.is_some()) {
+            blame_unfetched_row(error);
+        }
+        add_notices(error, std::mem::take(&mut machine.notices));
     }
     ran?;
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    let Machine { notices, unvalidated, spool, .. } = machine;
+    let Machine { notices, unvalidated, spool, counting, .. } = machine;
+    let shown = counting.and_then(|it| it.shown).filter(|it| !it.is_empty());
     let spool = spool.map(|mut spool| spool.flush().map(|_| Arc::from(spool))).transpose()?;
-    Ok(Answer { description: plan.description.clone(), rows: result.rows, spool, tag, notices, won, unvalidated })
+    Ok(Answer {
+        description: plan.description.clone(),
+        rows: result.rows,
+        spool,
+        tag,
+        notices,
+        won,
+        unvalidated,
+        shown,
+    })
 }
 
 /// PostgreSQL would have given the earlier rows, and this `error` only to a client that fetches more. Limits keep their codes.
@@ -263,6 +277,13 @@ fn blame_unfetched_row(error: &mut SqlError) {
     if !["0A", "40", "53", "54", "XX"].iter().any(|class| error.code.as_str().starts_with(class)) {
         let what = format!("a cursor or portal that fails in a row that may never be fetched ({error})");
         *error = unsupported(what, "Keep that row out with WHERE or LIMIT, or fetch all the rows at once.");
+    }
+}
+
+fn add_notices(error: &mut SqlError, notices: Vec<Notice>) {
+    if !notices.is_empty() {
+        let earlier = last_notices(notices).map(|notice| (notice.severity.as_str().to_owned(), notice.fields));
+        error.notices.get_or_insert_default().splice(..0, earlier);
     }
 }
 
@@ -339,6 +360,9 @@ impl<'run> Machine<'run> {
             is_guarding: false,
             scope: Scope::All,
             share: None,
+            has_counters: crate::setting::changed(context.session.settings.as_deref(), crate::setting::COUNTERS)
+                .is_some(),
+            counting: None,
             key_changes: KeyChanges::new(memory),
             spill_above: access.spill_above(),
             profile: None,
@@ -409,6 +433,7 @@ impl<'run> Machine<'run> {
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
             Action::Analyze(data) => self.analyze(data, result).map(|()| Tag::ExplainAnalyze),
             Action::Schema(statement) => {
+                self.require_no_offset(None)?;
                 let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
                 let tag = ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)?;
                 self.draws.as_mut().map_or(Ok(()), |draws| draws.check_restarts(self.access)).map(|()| tag)

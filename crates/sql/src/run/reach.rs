@@ -89,12 +89,12 @@ impl Machine<'_> {
         Ok(())
     }
 
-    /// Runs the check of a constraint, which no scope narrows.
+    /// Runs the check of a constraint, which no scope narrows, and no counter.
     #[inline]
     pub fn unscoped<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
-        let scope = std::mem::take(&mut self.scope);
+        let outside = (std::mem::take(&mut self.scope), self.counting.take());
         let outcome = run(self);
-        self.scope = scope;
+        (self.scope, self.counting) = outside;
         outcome
     }
 

@@ -50,6 +50,10 @@ impl<'run> Machine<'run> {
     fn plain_scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
         let scan = reading.scan;
         self.require_restored(&scan.table)?;
+        if self.has_counters && !scan.numbers.is_empty() {
+            // A column that cannot be one is refused even if there are no rows yet.
+            self.counters_of(&scan.table)?;
+        }
         if !self.passes(scan.guard.as_ref())? {
             return Ok(());
         }
@@ -147,10 +151,18 @@ impl<'run> Machine<'run> {
         visit: VisitKey<'_, 'run>,
     ) -> Result<u64> {
         self.rows_read += 1;
+        let narrower = self.narrower(reading.scan, summary, key)?;
+        let summary = narrower.as_ref().or(summary);
         match self.visible_row(key, summary).map_err(|error| refused(error, reading.writes_named_owners()))? {
-            Some(row) => self.offer(reading, key, &row, visit),
+            Some(row) => self.offer(reading, key, &row, narrower.is_some(), visit),
             None => Ok(0),
         }
+    }
+
+    /// Less than `summary`, if counters let that do.
+    #[inline]
+    fn narrower(&mut self, scan: &Scan, summary: Option<&Summary>, key: &[u8]) -> Result<Option<Summary>> {
+        summary.filter(|_| self.has_counters).map_or(Ok(None), |summary| self.summary_relied_on(scan, summary, key))
     }
 
     /// `span` is of the table's rows, or of the entries of the scan's index.
@@ -169,8 +181,9 @@ impl<'run> Machine<'run> {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
             let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
+            let narrower = self.narrower(reading.scan, summary, &span.start)?;
             let page = self
-                .visible_page(&span, reading.direction, limit, summary)
+                .visible_page(&span, reading.direction, limit, narrower.as_ref().or(summary))
                 .map_err(|error| refused(error, reading.writes_named_owners()))?;
             (read, self.rows_read) = (read + page.rows.len() as u64, self.rows_read + page.rows.len() as u64);
             // Each scan that is under way has a page, and recursion can nest a thousand of them.
@@ -184,12 +197,12 @@ impl<'run> Machine<'run> {
             }
             for (key, row) in &page.rows {
                 let count = match reading.scan.index {
-                    None => self.offer(reading, key, row, visit)?,
+                    None => self.offer(reading, key, row, narrower.is_some(), visit)?,
                     Some(_) if reading.scan.is_covered => self.offer_entry(reading, key, &row.value, visit)?,
                     Some(_) => {
                         let key = indexed_row(reading.scan, key, &row.value);
                         match near.binary_search_by(|(other, _)| other[..].cmp(&key)) {
-                            Ok(at) => self.offer(reading, &key, &near[at].1, visit)?,
+                            Ok(at) => self.offer(reading, &key, &near[at].1, false, visit)?,
                             Err(_) => self.read_key(reading, None, &key, visit)?,
                         }
                     }
@@ -233,9 +246,16 @@ impl<'run> Machine<'run> {
         if self.passes(reading.filter)? { visit(self, &indexed_row(scan, key, value)) } else { Ok(0) }
     }
 
-    /// Visits a row if it passes the filter.
+    /// Visits a row if it passes the filter. It `is_narrower` if it was read with a summary that lacks its counters' numbers.
     #[inline]
-    fn offer(&mut self, reading: &Reading, key: &[u8], row: &Row, visit: VisitKey<'_, 'run>) -> Result<u64> {
+    fn offer(
+        &mut self,
+        reading: &Reading,
+        key: &[u8],
+        row: &Row,
+        is_narrower: bool,
+        visit: VisitKey<'_, 'run>,
+    ) -> Result<u64> {
         let Scan { table, decodes_key, decodes, .. } = reading.scan;
         self.spend(2 + decodes.len() + row.value.len() / BYTES_PER_EIGHTH)?;
         let slots = &mut self.slots[self.frame + reading.scan.row..];
@@ -247,6 +267,9 @@ impl<'run> Machine<'run> {
             (table.version_offset(key, self.access.placement()) + row.version).cast_signed().into();
         if row.value.len() > LARGE_ROW_BYTES {
             slots[..table.columns.len()].iter().try_for_each(|value| self.large_values.add(value))?;
+        }
+        if self.has_counters && !reading.scan.numbers.is_empty() {
+            self.show_scanned(reading.scan, key, is_narrower)?;
         }
         if !self.passes(reading.filter)? {
             return Ok(0);

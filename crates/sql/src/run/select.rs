@@ -153,7 +153,7 @@ impl<'run> Machine<'run> {
             _ if !self.passes(select.guard.as_deref())? => Ok(()),
             Source::Table(scan) => {
                 self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, key| {
-                    if select.for_update {
+                    if select.for_update && machine.wants_rows(scan)? {
                         machine.access.note_for_update(key, &mut scan.table.indexes_with_entries());
                     }
                     visit(machine)

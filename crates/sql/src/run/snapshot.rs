@@ -180,6 +180,9 @@ impl Machine<'_> {
 
     #[inline]
     pub fn delete_row(&mut self, table: &Table, key: Bytes) -> Result {
+        if self.has_counters {
+            self.require_no_offset(Some(&key))?;
+        }
         self.prepare_write(&key, false)?;
         spelling::write_row(table, key, None, None, self.access).map(drop)
     }

@@ -17,7 +17,7 @@ use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Sink};
 
 use crate::catalog::Table;
-use crate::error::{Checked, Result, fail, sqlstate};
+use crate::error::{Checked, Error, Result, fail, sqlstate};
 use crate::plan::{Action, Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
 use crate::setting::{RESTORING, changed};
 
@@ -373,9 +373,13 @@ impl<'run> Machine<'run> {
 
     /// Turns the old row in the slots into the new one.
     pub fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Result<Pending> {
-        let mut values = Values::new();
-        for (_, expr) in &change.assignments {
-            values.push(self.value(expr)?);
+        let (mut values, mut assigned) = (Values::new(), Vec::new());
+        if self.has_counters {
+            assigned = self.assign_counters(write, change, old_key, &mut values)?;
+        } else {
+            for (_, expr) in &change.assignments {
+                values.push(self.value(expr)?);
+            }
         }
         let old_entries = self.entries(write, old_key, change.indexes.iter().copied())?;
         let old_entry = self.later_key_entry(write, old_key);
@@ -387,7 +391,10 @@ impl<'run> Machine<'run> {
         if !write.generations.is_empty() {
             self.compute_generated(write, |column| change.assignments.iter().any(|(assigned, _)| *assigned == column))?;
         }
-        self.check(write)?;
+        match self.check(write) {
+            Err(Error::Sql(_)) if !assigned.is_empty() => return Err(self.blame_counters(write, assigned)),
+            checked => checked?,
+        }
         let mut key = if change.moves { self.encode_key(write)? } else { Bytes::copy_from_slice(old_key) };
         if old_entry.is_some() && self.follow_later_key(write, &key, old_entry.as_ref())? {
             key = self.encode_key(write)?;
@@ -433,7 +440,10 @@ impl<'run> Machine<'run> {
             return Ok(());
         }
         let mut row = Values::new();
-        self.values(&write.returning, &mut row)?;
+        match self.has_counters {
+            true => self.returned_with_counters(write, &mut row)?,
+            false => self.values(&write.returning, &mut row)?,
+        }
         sink(self, &mut row)
     }
 

@@ -124,7 +124,12 @@ impl Database {
         let scope = self.scope.unwrap_or(if is_migration { Scope::All } else { Scope::Held });
         let scope = (scope != Scope::All).then(|| (SCOPE.to_owned(), scope.as_str().to_owned()));
         context.session.settings = Some(Vec::from_iter(self.settings.iter().cloned().chain(scope)).into());
-        let caller = Caller { draws: self.draws.as_mut(), guesses: self.guesses.as_mut(), ..Caller::default() };
+        let caller = Caller {
+            draws: self.draws.as_mut(),
+            guesses: self.guesses.as_mut(),
+            has_counters: true,
+            ..Caller::default()
+        };
         self.engine.execute_portal(text, &types, &values, caller, &mut context, &mut self.memory)
     }
 

@@ -334,3 +334,13 @@ fn the_refusal_gives_the_three_ways_on() {
         "{hint}"
     );
 }
+
+#[test]
+fn counters_wait_for_format_12_since_an_earlier_leader_would_not_add_their_differences() {
+    let mut database =
+        Database::new("CREATE TABLE stock (port text, id integer, free integer, PRIMARY KEY (port, id))");
+    database.settings.push((tidemark_sql::setting::COUNTERS.to_owned(), "stock.free".to_owned()));
+    assert_eq!(database.answer("SELECT free FROM stock"), "");
+    database.memory.format = tidemark_base::Format::ELEVEN;
+    assert_eq!(database.answer("SELECT free FROM stock"), "0A000");
+}

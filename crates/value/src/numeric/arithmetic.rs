@@ -18,7 +18,7 @@ pub(crate) enum Rounding {
 }
 
 impl Numeric {
-    pub(crate) fn add(&self, other: &Self) -> Result<Self> {
+    pub fn add(&self, other: &Self) -> Result<Self> {
         let scale = self.scale().max(other.scale());
         if let Some((left, right)) = self.aligned_small(other) {
             return Self::scaled(left + right, scale);
@@ -38,7 +38,7 @@ impl Numeric {
         if self.outline() < 0.0 { self.negate() } else { Ok(self.clone()) }
     }
 
-    pub(crate) fn subtract(&self, other: &Self) -> Result<Self> {
+    pub fn subtract(&self, other: &Self) -> Result<Self> {
         self.add(&other.negate()?)
     }
 

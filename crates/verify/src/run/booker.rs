@@ -7,11 +7,11 @@ use anyhow::{Context, Result, bail};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use tidemark_harness::Control;
+use tidemark_harness::{Answer, Control};
 
 use super::Run;
 use super::clients::is_lost_to_reseed;
-use super::session::{Failed, Session, naming, without_naming};
+use super::session::{Failed, Session, naming, without_effect, without_naming};
 use crate::counters::{
     CounterAction, CounterAttempt, CounterChange, CounterFeed, LaneSample, PLANS, SCARCE_KEYS, STOCK, first_count,
 };
@@ -105,8 +105,12 @@ impl Booker {
                 tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
                 continue;
             }
-            let steps = self.draw();
-            self.see_through(&steps).await?;
+            if self.random.random_bool(0.3) {
+                self.write_back().await?;
+            } else {
+                let steps = self.draw();
+                self.see_through(&steps).await?;
+            }
         }
         Ok(())
     }
@@ -139,6 +143,45 @@ impl Booker {
             }
         }
         Ok(())
+    }
+
+    /// A booking as an ORM sends it, under `tidemark.counters`.
+    async fn write_back(&mut self) -> Result<()> {
+        let (other, CounterAction::AtLeast { from, to, .. }) = self.predicate(Season::AnyRoom) else { unreachable!() };
+        let (own, CounterAction::Add { key, amount }) = self.add(STOCK) else { unreachable!() };
+        let looks = [(other, CounterAction::Look { from, to }), (own, CounterAction::Look { from: key, to: key })];
+        let mut steps = vec![self.read(PLANS), looks[0], looks[1], (own, CounterAction::Add { key, amount })];
+        let (run, id, start, mut results) = (self.run.clone(), self.run.next_id(), self.run.now(), Vec::new());
+        let mut answered = self.session.query(&format!("BEGIN; SET LOCAL tidemark.counters = '{STOCK}.free'")).await;
+        for (fragment, action) in &mut steps {
+            let shown = results.last().and_then(|rows: &Vec<Vec<i64>>| Some(rows.first()?[1]));
+            if let (CounterAction::Add { amount, .. }, Some(0)) = (&mut *action, shown) {
+                *amount = 1;
+            }
+            if answered.is_ok() {
+                let text = statement(&run.layout.counters[*fragment], *action, id, shown);
+                answered = self.session.query(&text).await;
+                results.extend(answered.as_ref().map_or(Ok(Vec::new()), numbers).context(text)?);
+            }
+        }
+        let ended = self.session.query(if answered.is_ok() { "COMMIT" } else { "ROLLBACK" }).await;
+        let end = run.now();
+        let outcome = match answered.map_err(without_effect).and(ended) {
+            Ok(_) => Outcome::Committed(Commit { view: self.session.view().await?, ..Commit::default() }),
+            Err(failed) => failed,
+        };
+        let (node, repeat, writes_back) = (self.session.node, false, true);
+        run.record(&Event::CounterAttempt(CounterAttempt {
+            id,
+            steps,
+            repeat,
+            writes_back,
+            node,
+            start,
+            end,
+            outcome,
+            results,
+        }))
     }
 
     fn draw(&mut self) -> Vec<Step> {
@@ -209,17 +252,14 @@ struct Request<'a> {
 impl Request<'_> {
     async fn attempt(&self, session: &mut Session, repeat: bool) -> Result<Outcome> {
         let Self { run, id, steps, has_id } = *self;
-        let statements = steps.iter().map(|&(fragment, action)| statement(&run.layout.counters[fragment], action, id));
+        let statements =
+            steps.iter().map(|&(fragment, action)| statement(&run.layout.counters[fragment], action, id, None));
         let name = has_id.then(|| naming(run.layout.seed, id));
         let text = name.into_iter().chain(statements).collect::<Vec<_>>().join("; ");
         let (start, answered, end) = (run.now(), session.query(&text).await, run.now());
         let (outcome, results) = match answered.map(|answer| without_naming(answer, has_id)) {
             Ok(answer) => {
-                let numbers = |row: &Vec<Option<String>>| {
-                    row.iter().map(|it| it.as_deref().unwrap_or_default().parse()).collect()
-                };
-                let results = answer.outcomes.iter().map(|outcome| outcome.rows.iter().map(numbers).collect());
-                let results = results.collect::<Result<_, _>>().context(text)?;
+                let results = numbers(&answer).context(text)?;
                 (Outcome::Committed(Commit { view: session.view().await?, ..Commit::default() }), results)
             }
             Err(failed) => (failed, Vec::new()),
@@ -229,6 +269,7 @@ impl Request<'_> {
             id,
             steps,
             repeat,
+            writes_back: false,
             node,
             start,
             end,
@@ -239,7 +280,14 @@ impl Request<'_> {
     }
 }
 
-fn statement(Fragment { table, owner, .. }: &Fragment, action: CounterAction, id: Id) -> String {
+/// The rows of each statement.
+fn numbers(answer: &Answer) -> Result<Vec<Vec<Vec<i64>>>, std::num::ParseIntError> {
+    let numbers = |row: &Vec<Option<String>>| row.iter().map(|it| it.as_deref().unwrap_or_default().parse()).collect();
+    answer.outcomes.iter().map(|outcome| outcome.rows.iter().map(numbers).collect()).collect()
+}
+
+/// An addition is made to the number that was `shown`, if there is one.
+fn statement(Fragment { table, owner, .. }: &Fragment, action: CounterAction, id: Id, shown: Option<i64>) -> String {
     let rows = format!("FROM {table} WHERE port = '{owner}'");
     match action {
         CounterAction::AtLeast { from, to, free: 1 } if from == to => {
@@ -252,10 +300,13 @@ fn statement(Fragment { table, owner, .. }: &Fragment, action: CounterAction, id
             format!("SELECT k {rows} AND k BETWEEN {from} AND {to} AND free >= {free} ORDER BY k")
         }
         CounterAction::Read { key } => format!("SELECT k, free, writer {rows} AND k = {key}"),
+        CounterAction::Look { from, to } if from == to => format!("SELECT k, free {rows} AND k = {from}"),
+        CounterAction::Look { from, to } => format!("SELECT k, free {rows} AND k BETWEEN {from} AND {to} ORDER BY k"),
         CounterAction::Add { key, amount } => format!(
             "INSERT INTO {table} VALUES ('{owner}', {key}, {}, {id}) ON CONFLICT (port, k) \
-             DO UPDATE SET free = greatest({table}.free + {amount}, 0), writer = {id} RETURNING k, free, writer",
-            first_count(key)
+             DO UPDATE SET free = {}, writer = {id} RETURNING k, free, writer",
+            first_count(key),
+            shown.map_or_else(|| format!("greatest({table}.free + {amount}, 0)"), |shown| (shown + amount).to_string())
         ),
         CounterAction::Delete { key } => format!("DELETE {rows} AND k = {key} RETURNING k, free, writer"),
     }

@@ -207,7 +207,7 @@ fn settings(request: &Request) -> String {
 }
 
 /// A transaction that the client never asked to commit must not take effect, however it failed.
-fn without_effect(failed: Failed) -> Failed {
+pub fn without_effect(failed: Failed) -> Failed {
     match failed {
         Outcome::Unknown { code } => Outcome::Refused { code, message: "before the commit".into() },
         other => other,

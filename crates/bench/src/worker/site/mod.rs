@@ -283,10 +283,10 @@ impl Site {
     }
 
     async fn log_in(&self, node: usize) -> Result<Connection, Failure> {
-        let mut connection = match self.target.login.options {
+        let mut connection = match &self.target.login.options {
             // All but the leader turn it away.
-            Some(_) => self.target.connect(node).await?,
-            None => self.target.connect_to(node).await?,
+            Some(options) if options.contains(crate::fleet::PREFER_LEADER) => self.target.connect(node).await?,
+            _ => self.target.connect_to(node).await?,
         };
         Sender { answer_timeout: CONNECT_FOR, ..self.sender(&mut connection) }.prepare(self.request_ids).await?;
         Ok(connection)

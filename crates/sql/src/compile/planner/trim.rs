@@ -10,7 +10,7 @@ use super::input::columns_of;
 use super::push::drop_outputs;
 use super::ways::covers;
 use crate::compile::Compiler;
-use crate::compile::summary::{comparison_of, needs};
+use crate::compile::summary::{comparison_of, needs, numbers};
 use crate::plan::{Expr, Generator, Input, Scan, Select, Slot, Source, Use};
 use crate::stack;
 
@@ -23,6 +23,8 @@ struct Trimmer {
     bound: BTreeSet<Slot>,
     /// The statement's.
     first_slot: Slot,
+    /// The row that the statement writes, if it is in the join.
+    written_row: Option<Slot>,
 }
 
 impl Compiler<'_> {
@@ -39,15 +41,16 @@ impl Compiler<'_> {
         outer
     }
 
+    /// For the join of a write, whose row is the first that is `used`.
     pub(super) fn trim_bare_join(&self, inputs: &mut [Input], used: &[Slot]) {
-        let mut trimmer = self.trimmer();
+        let mut trimmer = Trimmer { written_row: used.first().copied(), ..self.trimmer() };
         trimmer.note_slots(used);
         trimmer.inputs(inputs, None);
     }
 
     fn trimmer(&self) -> Trimmer {
         let (uses, bound) = Default::default();
-        Trimmer { uses, bound, first_slot: self.planning.first_slot }
+        Trimmer { uses, bound, first_slot: self.planning.first_slot, written_row: None }
     }
 }
 
@@ -127,10 +130,13 @@ impl Trimmer {
         scan.is_covered &= covers(scan, |slot| self.uses.contains_key(&slot));
         let key = if scan.is_covered { scan.key() } else { &scan.table.key };
         (scan.decodes_key, scan.decodes) = (key.iter().any(is_used), decodes);
-        scan.needs = known_below.and_then(|first| {
-            let uses = |column: usize| self.uses.get(&(scan.row + column)).map_or(&[][..], Vec::as_slice);
-            needs(scan, &uses, &|slot| slot >= first || self.bound.contains(&slot)).map(Box::new)
-        });
+        let row = scan.row;
+        let uses = |column: usize| self.uses.get(&(row + column)).map_or(&[][..], Vec::as_slice);
+        let vary = |slot| slot >= known_below.unwrap_or(self.first_slot) || self.bound.contains(&slot);
+        scan.needs = known_below.and_then(|_| needs(scan, &uses, &vary)).map(Box::new);
+        if self.written_row != Some(row) {
+            scan.numbers = numbers(&scan.table, &uses, &vary);
+        }
         scan.exprs().into_iter().for_each(|expr| self.note(expr));
     }
 
@@ -155,9 +161,11 @@ impl Trimmer {
 
     fn add(&mut self, one: Use) {
         let uses = self.uses.entry(one.slot).or_default();
-        // After one use of the whole value, the others make no difference.
-        if uses.last().is_none_or(|last| last.compared.is_some()) {
+        // One use of the whole value stands for all, and goes first.
+        if one.compared.is_some() {
             uses.push(one);
+        } else if uses.first().is_none_or(|first| first.compared.is_some()) {
+            uses.insert(0, one);
         }
     }
 }

@@ -89,6 +89,10 @@ impl Lowering<'_> {
         let value = match self.set(required(set)?)? {
             Command::Set { name, value, .. } if name == TEXT_KEYS_NAME_OWNERS => value,
             Command::Reset(name) if name.as_ref().is_none_or(|name| name == TEXT_KEYS_NAME_OWNERS) => None,
+            Command::Set { name, .. } if name == crate::setting::COUNTERS => {
+                let hint = "It changes what a read promises, so each application must ask for it: with SET, or with options=-c in its connection string.";
+                return Err(unsupported(format!("storing {name} for a role or the database"), hint));
+            }
             Command::Set { name, .. } | Command::Reset(Some(name)) if inherited(&name).is_some() => {
                 let hint = "Set it for one role, or for all under [settings] in the cluster file.";
                 return Err(unsupported(format!("storing {name} for the database"), hint));

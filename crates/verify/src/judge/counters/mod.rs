@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::history::{History, seconds};
 use super::{Promise, Verdict, is_excusable};
-use crate::counters::{Counter, CounterAction, CounterAttempt, CounterChange, CounterFeed, first_count};
+use crate::counters::{Counter, CounterAction, CounterAttempt, CounterChange, CounterFeed, STOCK, first_count};
 use crate::record::{FragmentIndex, Id, Outcome};
 
 type Key = (FragmentIndex, i64);
@@ -30,7 +30,10 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     for attempt in &record.counter_attempts {
         requests.entry(attempt.id).or_default().push(attempt);
         if let Outcome::Refused { code, .. } = &attempt.outcome {
-            verdict.require(Promise::DocumentedErrors, is_excusable(code) || code == "57P03", attempt.end, || {
+            // For one query string the last two are unknown outcomes.
+            let ends_block = ["40001", "lost", "silent"].contains(&code.as_str());
+            let is_due = is_excusable(code) || code == "57P03" || attempt.writes_back && ends_block;
+            verdict.require(Promise::DocumentedErrors, is_due, attempt.end, || {
                 format!("{} failed in a way that is not documented for it.", describe(history, attempt))
             });
         }
@@ -125,9 +128,18 @@ fn replay(history: &History, requests: &Requests, turns: &BTreeMap<&str, Turn>, 
     let mut rows = Rows::new();
     let check_answer = |attempt: &CounterAttempt, rows: &Rows, verdict: &mut Verdict| {
         let (expected, _) = run(attempt, rows);
-        verdict.require(Promise::Counters, expected == attempt.results, attempt.end, || {
-            format!("{} got {:?}, but its position gives {expected:?}.", describe(history, attempt), attempt.results)
-        });
+        verdict.require(
+            Promise::Counters,
+            relied_on(history, attempt, &expected) == relied_on(history, attempt, &attempt.results),
+            attempt.end,
+            || {
+                format!(
+                    "{} got {:?}, but its position gives {expected:?}.",
+                    describe(history, attempt),
+                    attempt.results
+                )
+            },
+        );
     };
     for (position, turn) in turns {
         let (writes, reads): (Vec<&CounterAttempt>, _) =
@@ -154,6 +166,17 @@ fn replay(history: &History, requests: &Requests, turns: &BTreeMap<&str, Turn>, 
     }
 }
 
+/// What is promised of an attempt's `results`.
+fn relied_on(history: &History, attempt: &CounterAttempt, results: &[Vec<Vec<i64>>]) -> Vec<Vec<Vec<i64>>> {
+    let mut results = results.to_vec();
+    for (rows, &(fragment, _)) in results.iter_mut().zip(&attempt.steps) {
+        if attempt.writes_back && history.layout.counters[fragment].table == STOCK {
+            rows.iter_mut().filter_map(|row| row.get_mut(1)).for_each(|free| *free = free.signum());
+        }
+    }
+    results
+}
+
 /// The answers and the changes of a transaction that runs on `before`.
 fn run(attempt: &CounterAttempt, before: &Rows) -> (Vec<Vec<Vec<i64>>>, Effects) {
     let (mut results, mut effects) = (Vec::new(), Effects::new());
@@ -166,6 +189,7 @@ fn run(attempt: &CounterAttempt, before: &Rows) -> (Vec<Vec<Vec<i64>>>, Effects)
                 (from..=to).filter(|&key| get(key).is_some_and(|row| row.free >= free)).map(|key| vec![key]).collect()
             }
             CounterAction::Read { key } => show(key, get(key)),
+            CounterAction::Look { from, to } => (from..=to).filter_map(|key| Some(vec![key, get(key)?.free])).collect(),
             CounterAction::Add { key, amount } => {
                 let free = get(key).map_or(first_count(key), |row| (row.free + amount).max(0));
                 let row = Some(Counter { free, writer: attempt.id });

@@ -66,6 +66,24 @@ fn an_exact_read_that_got_only_the_summary_is_found() {
 }
 
 #[test]
+fn a_block_under_counters_may_be_shown_any_number_on_the_right_side_of_zero() {
+    let shown = |record: &mut Record, free| {
+        record.layout.counters[1].table = crate::counters::STOCK.into();
+        let attempt = &mut record.counter_attempts[1];
+        (attempt.writes_back, attempt.steps[0].1) = (true, CounterAction::Look { from: 0, to: 0 });
+        attempt.results[0] = vec![vec![0, free]];
+    };
+    let mut record = sound();
+    shown(&mut record, 7);
+    assert!(judge(&record).anomalies.is_empty());
+    plant(Promise::Counters, "T2", |record| shown(record, 0));
+    plant(Promise::Counters, "T2", |record| {
+        shown(record, 7);
+        record.counter_attempts[1].writes_back = false;
+    });
+}
+
+#[test]
 fn a_wrong_change_by_a_write_with_an_unknown_outcome_is_found() {
     plant(Promise::Counters, "should have made", |record| {
         record.counter_attempts[2].steps[0].1 = Add { key: 0, amount: 1 }
@@ -115,7 +133,17 @@ fn committed(id: Id, node: usize, answers: &[(usize, CounterAction, &[&[i64]])])
     let results = answers.iter().map(|(.., rows)| rows.iter().map(|row| row.to_vec()).collect()).collect();
     let view = Some(View { position: format!("p{id}"), lag_ms: 0.0 });
     let outcome = Outcome::Committed(Commit { view, ..Commit::default() });
-    CounterAttempt { id, steps, repeat: false, node, start: id * SECOND, end: id * SECOND + 1, outcome, results }
+    CounterAttempt {
+        id,
+        steps,
+        repeat: false,
+        writes_back: false,
+        node,
+        start: id * SECOND,
+        end: id * SECOND + 1,
+        outcome,
+        results,
+    }
 }
 
 /// Each change is its writer, its key and the new count.

@@ -14,10 +14,10 @@ use std::sync::Arc;
 use tidemark_base::{CatalogUses, FunctionUses, LayoutId, Position, Summary, TableId};
 use tidemark_wire::cover::Cover;
 use tidemark_wire::schema::ChangeNumber;
-use tidemark_wire::traffic::{LaneChoice, Shape, SummaryVerdicts, Traffic, Verdicts};
+use tidemark_wire::traffic::{LaneChoice, Shape, SummaryVerdicts, Verdicts};
 
 use super::foresight::{Foresight, widen};
-use super::sampler::LISTED_MAX;
+use super::sampler::{LISTED_MAX, News};
 use crate::background::{CatalogJob, Job};
 use crate::context::Context;
 use crate::leader::Host;
@@ -65,7 +65,7 @@ struct Counts {
 impl Awaiting {
     /// A choice that adds what this site foresees or has just sampled, if the present one lacks any of that. Any site may make it at
     /// once. It touches only what the decider has left open, and sites with the same schema foresee the same, so none undoes another's.
-    pub fn anticipate(&mut self, frontier: &Frontier, samples: Option<&Traffic>) -> Option<LaneChoice> {
+    pub fn anticipate(&mut self, frontier: &Frontier, samples: Option<News>) -> Option<LaneChoice> {
         let current = &frontier.choice;
         if self.anticipated.replace(current.made) == Some(current.made) && samples.is_none() {
             return None;
@@ -76,7 +76,7 @@ impl Awaiting {
             let late = Arc::make_mut(&mut choice.late);
             self.foresight.apply_to(late);
             late.retain(|&table, _| !frontier.is_dropped(table));
-            let needs = samples.iter().flat_map(|traffic| &traffic.needs).filter(|(_, needed)| needed.only_clamps());
+            let needs = samples.iter().flat_map(|news| &news.traffic.needs).filter(|(_, needed)| needed.only_clamps());
             for ((table, _), needed) in needs {
                 late.get_mut(table).into_iter().for_each(|summary| widen(summary, needed));
             }
@@ -84,14 +84,35 @@ impl Awaiting {
                 choice.foreseen_by = Some(self.change);
             }
         }
-        let shapes = samples.iter().flat_map(|traffic| traffic.shapes.keys());
+        let shapes = samples.iter().flat_map(|news| news.traffic.shapes.keys());
         for &table in shapes.filter(|shape| !consulted_by(shape).is_empty()).flat_map(|shape| &shape.shared_writes) {
             let has_room = choice.sampled.as_ref().is_none_or(|verdicts| verdicts.len() < LISTED_MAX);
             if has_room && !all_verdicts(&choice, &self.by_catalog).contains_key(&table) {
                 choice.sampled.get_or_insert_default().insert(table, true);
             }
         }
+        for (table, needed) in samples.iter().flat_map(News::needs_of_counters) {
+            self.promise(&mut choice, table, needed);
+        }
         (choice != *current).then_some(choice)
+    }
+
+    /// Takes a client's word that a summary is steady, unless it is being measured already. The decider may find otherwise.
+    fn promise(&self, choice: &mut LaneChoice, table: TableId, needed: &Summary) {
+        let covers = |(of, summary): &(TableId, Summary)| *of == table && summary.covers(needed);
+        if choice.late.contains_key(&table)
+            && choice.candidates.len() < LISTED_MAX
+            && !choice.candidates.iter().any(covers)
+        {
+            Arc::make_mut(&mut choice.late).entry(table).and_modify(|summary| widen(summary, needed));
+            let candidates = Arc::make_mut(&mut choice.candidates);
+            candidates.push((table, needed.clone()));
+            candidates.sort();
+        }
+        let listed = || choice.steady.iter().flat_map(BTreeMap::keys);
+        if self.unawaited.contains(&table.layout) && listed().count() < LISTED_MAX && !listed().any(covers) {
+            choice.steady.get_or_insert_default().insert((table, needed.clone()), true);
+        }
     }
 
     /// What the site should cover, if that may have changed.

@@ -1,9 +1,9 @@
 //! Describes a sample of this site's commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Format, Fragment, LayoutId, Mode, Moment, SiteId, Summary, TableId};
+use tidemark_base::{Detail, Format, Fragment, LayoutId, Mode, Moment, SiteId, Summary, TableId};
 use tidemark_wire::traffic::{LaneChoice, RemoteRead, Shape, SummaryChanges, Traffic};
 
 use crate::context::Context;
@@ -25,11 +25,28 @@ pub(in crate::leader) struct Sampler {
     commits: u32,
     report_at: Moment,
     has_news: bool,
+    /// The keys among the traffic's `needs` that transactions with counters have read.
+    counted: BTreeSet<(TableId, Summary)>,
+}
+
+/// What has been sampled since the last report.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct News<'a> {
+    pub traffic: &'a Traffic,
+    counted: &'a BTreeSet<(TableId, Summary)>,
+}
+
+impl News<'_> {
+    /// What transactions with counters have needed of other sites' rows.
+    pub fn needs_of_counters(&self) -> impl Iterator<Item = (TableId, &Summary)> {
+        self.counted.iter().filter_map(|key| Some((key.0, self.traffic.needs.get(key)?)))
+    }
 }
 
 impl Sampler {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, traffic: Traffic::default(), stride: 1, commits: 0, report_at: Moment(0), has_news: false }
+        let (traffic, counted) = Default::default();
+        Self { context, traffic, counted, stride: 1, commits: 0, report_at: Moment(0), has_news: false }
     }
 
     /// `ran` is about to commit.
@@ -62,9 +79,9 @@ impl Sampler {
         }
     }
 
-    /// What has been sampled since the last report, if a new kind of transaction has just joined that.
-    pub fn take_news(&mut self) -> Option<&Traffic> {
-        std::mem::take(&mut self.has_news).then_some(&self.traffic)
+    /// There is some if a new kind of transaction has just been sampled.
+    pub fn take_news(&mut self) -> Option<News<'_>> {
+        std::mem::take(&mut self.has_news).then_some(News { traffic: &self.traffic, counted: &self.counted })
     }
 
     /// What has been sampled since the last report, if the next is due and there is anything to say.
@@ -74,6 +91,7 @@ impl Sampler {
         }
         self.report_at = now + self.context.tuning.clocks.choice_interval;
         self.stride = (std::mem::take(&mut self.commits) / SAMPLES).max(1);
+        self.counted.clear();
         let traffic = Traffic { choice: choice.made, ..std::mem::take(&mut self.traffic) };
         (!traffic.shapes.is_empty()).then_some(traffic)
     }
@@ -92,6 +110,11 @@ impl Sampler {
             if let Some((pattern, summary)) = pattern.clone().zip(read.summary)
                 && self.traffic.needs.len() < LISTED_MAX
             {
+                if ran.result.as_ref().is_ok_and(|it| it.has_counters)
+                    && summary.columns().any(|it| it.1 != Detail::Whole)
+                {
+                    self.has_news |= self.counted.insert((fragment.table, pattern.clone()));
+                }
                 self.traffic.needs.entry((fragment.table, pattern)).or_default().widen(summary);
             }
             for &writer in placement.writers(fragment.owner).iter().filter(|&&writer| writer != site) {
