@@ -9,15 +9,15 @@ use tidemark_harness::Endpoints;
 #[derive(Default)]
 pub struct Usage(BTreeMap<u32, f64>);
 
-impl Usage {
-    /// Reads the endpoints afresh, because a restarted node has a new pid.
-    pub fn of_servers(endpoints_file: &Path) -> Self {
-        let Ok(endpoints) = Endpoints::read(endpoints_file) else { return Self::default() };
-        let nodes = endpoints.sites.values().flat_map(|site| &site.nodes);
-        let local = nodes.filter(|node| matches!(node.address.host.as_str(), "127.0.0.1" | "localhost" | "::1"));
-        Self::of(&local.filter_map(|node| node.pid).chain(endpoints.pids.iter().copied()).collect())
-    }
+/// Those on this machine. It reads the endpoints afresh, because a restarted node has a new pid.
+pub fn server_pids(endpoints_file: &Path) -> BTreeSet<u32> {
+    let Ok(endpoints) = Endpoints::read(endpoints_file) else { return BTreeSet::new() };
+    let nodes = endpoints.sites.values().flat_map(|site| &site.nodes);
+    let local = nodes.filter(|node| matches!(node.address.host.as_str(), "127.0.0.1" | "localhost" | "::1"));
+    local.filter_map(|node| node.pid).chain(endpoints.pids.iter().copied()).collect()
+}
 
+impl Usage {
     pub fn of(roots: &BTreeSet<u32>) -> Self {
         let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
         let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());

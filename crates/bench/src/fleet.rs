@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::Options;
-use crate::cpu::Usage;
+use crate::cpu::{Usage, server_pids};
 use crate::freight::Freight;
 use crate::freight::transactions::{Generator, Traffic};
 use crate::report::TimelinePoint;
@@ -98,7 +98,11 @@ impl Fleet {
     pub async fn run(&mut self, schedule: &Schedule, endpoints_file: &Path) -> Result<Measured> {
         self.order(&Order::Run(schedule.clone())).await?;
         let pids: BTreeSet<_> = self.workers.iter().filter_map(|worker| worker.process.id()).collect();
-        let sample = || CpuSample { servers: Usage::of_servers(endpoints_file), workers: Usage::of(&pids) };
+        let sample = || {
+            let servers = server_pids(endpoints_file);
+            crate::spare_cores::place(&pids, &servers);
+            CpuSample { servers: Usage::of(&servers), workers: Usage::of(&pids) }
+        };
         let (mut measured, mut before) = (Measured::default(), sample());
         for number in 1..=schedule.load_seconds() {
             let mut second = Second::default();

@@ -14,6 +14,7 @@ mod fleet;
 mod freight;
 mod options;
 mod report;
+mod spare_cores;
 mod tally;
 mod worker;
 
