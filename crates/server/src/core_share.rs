@@ -21,6 +21,8 @@ use crate::{clock, process};
 const CORES_PER_SPARE: usize = 6;
 /// The part of a site's work that grows with its load. The rest is the same for all: entries, marks and copies.
 const BY_LOAD: f64 = 0.7;
+/// A site gets each core of which at least this much is due to it, so neighbours often have one in common.
+const CLAIM_MIN: f64 = 0.15;
 const WINDOW: Duration = Duration::from_millis(100);
 /// In windows. The pause before a return doubles after each stay that was shorter than the longest pause.
 const PAUSES: Range<u32> = 2..64;
@@ -119,11 +121,12 @@ impl Neighbourhood {
         let end_of = |count: usize| {
             let even = count as f64 / sites as f64;
             let by_load = if total > 0.0 { self.loads[..count].iter().sum::<f64>() / total } else { even };
-            (shared as f64 * (BY_LOAD * by_load + (1.0 - BY_LOAD) * even)).round() as usize
+            shared as f64 * (BY_LOAD * by_load + (1.0 - BY_LOAD) * even)
         };
-        let start = end_of(self.own).min(shared - 1);
+        let start = ((end_of(self.own) + CLAIM_MIN) as usize).min(shared - 1);
+        let end = (end_of(self.own + 1) - CLAIM_MIN).ceil() as usize;
         // Interrupts tend to go to the first core or the last, so both are among the spare ones.
-        Some(spare - 1 + start..spare - 1 + end_of(self.own + 1).max(start + 1))
+        Some(spare - 1 + start..spare - 1 + end.max(start + 1))
     }
 }
 
@@ -156,7 +159,7 @@ mod tests {
 
     #[test]
     fn sites_share_a_large_machine_by_their_loads_and_leave_both_ends_free() {
-        assert_eq!(shares(&[6.0, 3.0, 1.0], 32), Some(vec![4..18, 18..26, 26..31]));
+        assert_eq!(shares(&[6.0, 3.0, 1.0], 32), Some(vec![4..18, 18..27, 26..31]));
         assert_eq!(shares(&[0.0, 0.0], 12), Some(vec![1..6, 6..11]));
         let lopsided = shares(&[[0.0; 8], [1e12, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0]].concat(), 32).unwrap();
         assert!(lopsided.iter().all(|share| !share.is_empty() && share.end < 32), "{lopsided:?}");
