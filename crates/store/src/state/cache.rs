@@ -193,11 +193,13 @@ impl RowCache {
         }
     }
 
-    /// RocksDB now has `generation`, so its rows can be evicted.
+    /// RocksDB now has `generation`, so its rows can be evicted. Most were here only to be written, and those go at once.
     pub fn note_written_back(&self, generation: u32) {
         self.written_back.store(generation, Ordering::SeqCst);
         for mut shard in self.shards.iter().map(Mutex::lock) {
             shard.evict_at_bytes = SHARD_BYTES;
+            let is_of_use = |row: &Row| row.was_read && row.complete_from.is_some();
+            shard.remove_where(|_, row, _| row.generation == generation && !is_of_use(row));
             shard.evict_if_full(generation);
         }
     }

@@ -54,7 +54,9 @@ pub fn column_families(budget: &Budget, collector: &Arc<Collector>) -> [ColumnFa
     // table, which would be rewritten at each collection. A cut at each table would make files without number.
     let cuts =
         format!("sst_partitioner_factory={{id=SstPartitionerFixedPrefixFactory;length={}}}", size_of::<LayoutId>());
-    let mut rows = column_family(budget, &format!("{range_deletions};{cuts}"));
+    // Otherwise the blocks of the files that compactions have replaced stay until the cache is full.
+    let uncaching = "uncache_aggressiveness=10000";
+    let mut rows = column_family(budget, &format!("{range_deletions};{cuts};{uncaching}"));
     table.set_whole_key_filtering(false);
     rows.set_block_based_table_factory(&table);
     rows.set_prefix_extractor(SliceTransform::create("tidemark.row", encoding::row_of, Some(encoding::is_version_key)));
