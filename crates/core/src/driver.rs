@@ -167,8 +167,6 @@ pub struct Patience {
     pub sync_can_wait: bool,
     /// Whether the [`LogWrite`]s that have not been begun can wait until after the next poll, to share a sync with more.
     pub log_can_wait: bool,
-    /// No input at all is of use, and no poll, before this moment, or before the node's own `wake_at` if that is sooner.
-    pub rest_until: Moment,
     /// How long messages to and from other sites can wait.
     pub other_sites: Duration,
     /// Whether no client would wait while those are dealt with sooner, in a turn that has come for another reason.

@@ -68,8 +68,6 @@ struct Buffers {
 pub struct Sleep {
     since: Moment,
     pub length: Duration,
-    /// Whether nothing that comes meanwhile is to end it.
-    pub is_rest: bool,
 }
 
 /// The snapshot that the node last asked for.
@@ -101,9 +99,10 @@ impl Driver {
         self.services.recorder.watch_this_thread();
     }
 
-    /// Whether the turn that `event` calls for is short enough for the thread that brings it. A leader would run a request.
+    /// Whether the turn that `event` calls for is short enough for the thread that brings it. A leader runs the requests that have come,
+    /// so a client's thread takes that turn only while clients come one at a time.
     pub fn is_quick_with(&self, event: &Event) -> bool {
-        !(self.load.load().is_thread_busy || self.node.is_leading() && matches!(event, Event::Submit { .. }))
+        !(self.load.load().is_thread_busy || self.node.is_gathering() && matches!(event, Event::Submit { .. }))
     }
 
     /// Takes in all the news, and acts on it.
@@ -125,14 +124,17 @@ impl Driver {
             });
         }
 
-        // A wake-up that only releases a delayed message is none of the node's business. News can wait while it rests.
+        // A wake-up that only releases a delayed message is none of the node's business.
         let now = clock::now();
         if now >= self.poll_at() {
             self.has_news = false;
-            let polled = self.node.poll(now, &mut outputs);
-            self.services.disk.expect(polled);
-            self.follow_plan();
-            outputs.drain(..).for_each(|output| self.carry_out(output));
+            self.services.disk.expect(self.node.begin_poll(now, &mut outputs));
+            self.carry_out_all(&mut outputs);
+            self.services.network.flush(clock::now(), |peer| self.services.switchboard.dial(peer));
+            // The log's thread may take this one's core, so the messages go first.
+            self.begin_log_writes();
+            self.services.disk.expect(self.node.finish_poll(now, &mut outputs));
+            self.carry_out_all(&mut outputs);
             self.begin_log_writes();
         }
         let dial = |peer: tidemark_base::NodeId| {
@@ -157,10 +159,10 @@ impl Driver {
         let since = clock::now();
         let length = self.services.mailbox.fall_asleep(since, at, patience);
         self.end_turn(since, since + length);
-        Sleep { since, length, is_rest: since < patience.rest_until }
+        Sleep { since, length }
     }
 
-    pub fn wake(&mut self, Sleep { since, length, .. }: Sleep, ready: &mut Vec<Token>) {
+    pub fn wake(&mut self, Sleep { since, length }: Sleep, ready: &mut Vec<Token>) {
         self.services.mailbox.note_awake();
         if let Some(load) = self.load.note_sleep(since, clock::now(), || self.services.recorder.usual_client_wait()) {
             self.handle(Input::Load(load));
@@ -171,7 +173,7 @@ impl Driver {
     }
 
     fn poll_at(&self) -> Moment {
-        self.node.wake_at().min(if self.has_news { self.node.patience().rest_until } else { Moment::MAX })
+        if self.has_news { Moment(0) } else { self.node.wake_at() }
     }
 
     /// The next turn counts from `wake_at` at the latest, so that a thread that is woken late shows as well.
@@ -260,18 +262,18 @@ impl Driver {
         self.services.disk.expect(handled);
     }
 
+    fn carry_out_all(&mut self, outputs: &mut Vec<Output>) {
+        self.follow_plan();
+        outputs.drain(..).for_each(|output| self.carry_out(output));
+    }
+
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Send { to, message } => self.services.network.send(clock::now(), to, &message),
-            Output::WriteLog(write) => {
-                self.log_writes.push(write);
-                self.begin_log_writes();
-            }
+            Output::WriteLog(write) => self.log_writes.push(write),
             Output::Apply(apply) => {
                 let answers = apply.outcomes.into_iter().map(|(ticket, outcome)| (self.reply_to(ticket), outcome));
                 let answers = answers.collect();
-                // Other nodes are waiting to hear of the same commit, and should not wait for this node's store too.
-                self.services.network.flush(clock::now(), |peer| self.services.switchboard.dial(peer));
                 let disk = (!self.load.load().is_thread_busy).then_some(&*self.services.disk);
                 self.services.writers.apply(apply.batch, apply.view, answers, disk);
             }

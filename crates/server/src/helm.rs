@@ -1,14 +1,13 @@
 //! Who takes the driver's next turn.
 //!
 //! Usually the core thread does. But while it sleeps, a thread with news that needs only a short turn takes that turn itself:
-//! a follower passes a request on, or a synced entry is acknowledged. Waking the core thread would take longer than the turn, and
+//! a follower passes a request on, a quiet leader runs one, or a synced entry is acknowledged. Waking the core thread would take longer than the turn, and
 //! would be one more chance to wait for a processor. See `journal/where-a-booking-waits.md`.
 //!
 //! Only the core thread reads the sockets, and only it ever waits for the driver.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -43,11 +42,7 @@ impl Helm {
         loop {
             let sleep = driver.take_own_turn();
             MutexGuard::unlocked(&mut driver, || {
-                let rest = if sleep.is_rest { sleep.length } else { Duration::ZERO };
-                std::thread::sleep(rest);
-                self.poller
-                    .wait(sleep.length - rest, &mut ready)
-                    .expect("a poller that has worked once goes on working");
+                self.poller.wait(sleep.length, &mut ready).expect("a poller that has worked once goes on working");
             });
             driver.wake(sleep, &mut ready);
         }

@@ -175,9 +175,8 @@ impl Mailbox {
     pub fn fall_asleep(&self, now: Moment, wake_at: Moment, patience: Patience) -> Duration {
         let mut state = self.state.lock();
         state.patience = patience;
-        let is_resting = now < patience.rest_until;
-        let until = state.due().min(wake_at).min(if is_resting { patience.rest_until } else { Moment::MAX });
-        state.asleep_until = (until > now && !is_resting).then_some(until);
+        let until = state.due().min(wake_at);
+        state.asleep_until = (until > now).then_some(until);
         until.since(now)
     }
 

@@ -430,11 +430,11 @@ impl Leader {
         self.pending.cadence.is_gathering()
     }
 
-    /// The moment before which no entry will be sealed, if all that comes meanwhile may as well be handled then.
+    /// Whether entries come at their own pace, so that other sites' messages lose little by waiting for company.
     /// With one lane, a transaction that waits is part of a chain of sites, and each would add its delay.
-    pub fn gathers_until(&self, entry_interval: Duration) -> Option<Moment> {
+    pub fn has_steady_entries(&self) -> bool {
         let is_in_chain = self.clocks.late.is_none() && self.scheduler.open_count() > 0;
-        self.pending.cadence.gathers_until(entry_interval).filter(|_| !is_in_chain && !self.scheduler.has_crowded_row())
+        self.pending.cadence.is_steady() && !is_in_chain && !self.scheduler.has_crowded_row()
     }
 
     /// How long other sites' messages can wait for company while few clients write.

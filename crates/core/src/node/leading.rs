@@ -18,9 +18,9 @@ use crate::link_survey::Troubles;
 use crate::{DiskError, Term};
 
 impl Node {
-    /// Whether it runs its site's transactions.
-    pub fn is_leading(&self) -> bool {
-        self.leader.is_some()
+    /// Whether it leads, and so many clients write that their entries wait for company.
+    pub fn is_gathering(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_gathering)
     }
 
     pub(super) fn start_leading(&mut self, now: Moment) {

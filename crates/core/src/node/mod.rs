@@ -213,6 +213,13 @@ impl Node {
 
     /// Does what the inputs so far and the time call for, and appends to `outputs` what the driver must do.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
+        self.begin_poll(now, outputs)?;
+        self.finish_poll(now, outputs)
+    }
+
+    /// The first half of a poll, which gives the other members and the log their work. A driver may carry out those outputs before
+    /// the second half, so that they do not wait while this node applies. No input may come in between.
+    pub fn begin_poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let first_output = outputs.len();
         self.note_running(now);
         self.tend_disks(now)?;
@@ -236,15 +243,25 @@ impl Node {
             self.last_entry = (self.consensus.log_extent().1, now);
         }
         // What was decided about the store goes ahead of any new batch.
-        outputs.append(&mut self.outbox);
+        self.complete_outputs(outputs, first_output);
+        Ok(())
+    }
+
+    /// The second half, which applies what is committed and tells other sites.
+    pub fn finish_poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
+        let first_output = outputs.len();
         self.apply(now, outputs)?;
         let published = self.with_leader(now, Leader::publish).transpose();
         self.check_store(published.map(drop))?;
         self.check_log()?;
-        outputs.append(&mut self.outbox);
-        self.detours.copy(outputs, first_output, self.format());
-        self.name_format_on_detours(&mut outputs[first_output..]);
+        self.complete_outputs(outputs, first_output);
         Ok(())
+    }
+
+    fn complete_outputs(&mut self, outputs: &mut Vec<Output>, first: usize) {
+        outputs.append(&mut self.outbox);
+        self.detours.copy(outputs, first, self.format());
+        self.name_format_on_detours(&mut outputs[first..]);
     }
 
     /// The plan as of the last entry applied, with the addresses of all the nodes that this one may send to.
@@ -301,16 +318,10 @@ impl Node {
         let usual = Patience { submit_by, sync_can_wait, log_can_wait, ..Patience::default() };
         let leader = self.leader.as_ref().filter(|_| self.consensus.can_propose());
         let other_sites = leader.map(Leader::patience_for_sites).unwrap_or_default();
-        let Some(next_entry) = leader.and_then(|leader| leader.gathers_until(self.entry_interval())) else {
-            return Patience { other_sites, is_quiet: self.consensus.first_uncommitted().is_none(), ..usual };
-        };
-        let usual = Patience { other_sites: self.context.tuning.clocks.entry_interval, ..usual };
-        // A busy thread has no time to rest, and others are doing work for it.
-        if self.load.is_thread_busy {
-            return usual;
+        match leader.is_some_and(Leader::has_steady_entries) {
+            true => Patience { other_sites: self.context.tuning.clocks.entry_interval, ..usual },
+            false => Patience { other_sites, is_quiet: self.consensus.first_uncommitted().is_none(), ..usual },
         }
-        let rest_until = if self.consensus.first_uncommitted().is_none() { next_entry } else { Moment(0) };
-        Patience { submit_by: next_entry, rest_until, ..usual }
     }
 
     /// Whether `store` has pieces of any large update. They go soon after it is installed or discarded.

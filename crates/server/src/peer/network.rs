@@ -202,8 +202,7 @@ impl Network {
         if self.sockets.has_rounds() {
             self.flush_links(now, patience.is_quiet, &mut dial);
         }
-        let has_time = now < patience.rest_until || patience.is_quiet;
-        if self.sockets.begin_round(now, has_time, &mut self.ready) || !self.sockets.has_rounds() {
+        if self.sockets.begin_round(now, patience.is_quiet, &mut self.ready) || !self.sockets.has_rounds() {
             self.flush_links(now, true, dial);
         }
     }

@@ -58,9 +58,9 @@ impl Cadence {
         self.overlap >= self.overlap_min
     }
 
-    /// When the next entry will be sealed at the earliest, unless entries are often hurried or do not wait for company.
-    pub fn gathers_until(&self, interval: Duration) -> Option<Moment> {
-        (self.is_gathering() && self.hurried <= HURRIED_MAX).then(|| self.sealed_at + self.gap(interval))
+    /// Whether entries wait for company, and are seldom hurried.
+    pub fn is_steady(&self) -> bool {
+        self.is_gathering() && self.hurried <= HURRIED_MAX
     }
 
     pub fn note(&mut self, urgency: Urgency, is_in_flight: bool) {
