@@ -6,6 +6,7 @@ use raft::INVALID_ID;
 use rand::RngExt;
 use tidemark_base::Moment;
 
+use crate::beat::{Due, Hellos};
 use crate::members::Condition;
 use crate::{Consensus, DiskError, raft_id};
 
@@ -14,7 +15,7 @@ use crate::{Consensus, DiskError, raft_id};
 const SUCCESSOR_LAG_MAX: u64 = 64;
 
 impl Consensus {
-    /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
+    /// Runs the timers.
     pub fn tick(&mut self, now: Moment) -> Result<(), DiskError> {
         self.now = now;
         self.recover(now)?;
@@ -25,15 +26,37 @@ impl Consensus {
         if self.campaign_at.take_if(|at| *at <= now).is_some() && may_campaign && self.leader().is_none() {
             self.raft.campaign().expect("a local message is never refused");
         }
-        if now < self.tick_at {
+        let Due { ticks, is_prompted, hellos } = self.beat.take_due(now);
+        for _ in 0..ticks {
+            self.count_tick(now, may_campaign, is_prompted);
+        }
+        if hellos == Hellos::None {
             return Ok(());
         }
-        self.tick_at = now + self.config.heartbeat;
+        let is_sound = |member| self.members.condition(member).is_some_and(Condition::is_sound);
+        let tells_all = hellos == Hellos::All || !self.condition().is_sound() || !self.members.others().all(is_sound);
+        for member in self.members.others() {
+            if tells_all || self.leader() == Some(member) {
+                self.send_hello(now, member, None);
+            }
+        }
+        self.log_advice(now);
+        Ok(())
+    }
+
+    /// Has a leader's heartbeats fall on the moments at which its caller wakes anyway: `now`, and every heartbeat from then on.
+    pub fn beat_from(&mut self, now: Moment) {
+        self.beat.restart(now + self.config.heartbeat);
+    }
+
+    fn count_tick(&mut self, now: Moment, may_campaign: bool, has_just_heard_leader: bool) {
         self.syncs.note_heartbeat(self.raft.raft.raft_log.last_index());
         if self.is_leader() {
             self.raft.tick();
             self.offer_snapshots();
             self.seek_successor(now);
+        } else if has_just_heard_leader {
+            // Its election timer has begun again since this tick fell due.
         } else if may_campaign && (!self.syncs.is_vote_under_way() || self.stands_without_sync()) {
             // raft-rs draws its timeout from a global generator, which would make a simulation unrepeatable.
             // So the timeout is decided here, tick by tick: once the least has passed, it fires with a chance of one in three.
@@ -48,11 +71,6 @@ impl Consensus {
             // Raft ignores candidates until a follower's election timer has run out, so that must run here too.
             self.raft.raft.election_elapsed += 1;
         }
-        for member in self.members.others() {
-            self.send_hello(now, member, None);
-        }
-        self.log_advice(now);
-        Ok(())
     }
 
     /// A closed connection to the leader nearly always means that it has died. A wrong guess costs only a pre-vote.

@@ -22,12 +22,13 @@
 //! | `members`, `reachability` | Which incarnation of each member is running, and what those within reach could do. |
 //! | `seats` | Which process holds each member's place, when two claim it. |
 //! | `wire`, `receive`, `early_appends` | The messages, which of them may reach Raft, and those that came out of order. |
-//! | `elections` | When to stand for election, and when to hand over. |
+//! | `beat`, `elections` | When to run the timers and say hello; when to stand for election, and when to hand over. |
 //! | `log`, `log_window`, `ready` | The log on disk; the part that is in memory; what must wait for a sync. |
 //! | `thrift`, `lazy_write` | Which members an entry and its commit go to at once; which writes can share a sync. |
 //! | `catching_up`, `trail` | Members that are too far behind for the log; how far behind a follower is. |
 //! | `invariants` | What is asserted before any write or message leaves. |
 
+mod beat;
 mod catching_up;
 mod census;
 mod early_appends;
@@ -60,6 +61,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Moment;
 
+use self::beat::Beat;
 pub use self::catching_up::StoreCondition;
 use self::early_appends::{APPENDS_IN_FLIGHT, EarlyAppends};
 use self::lazy_write::LazyWrites;
@@ -153,7 +155,7 @@ pub struct Consensus {
     lazy_writes: Option<LazyWrites>,
     /// At the last call of [`Self::tick`].
     now: Moment,
-    tick_at: Moment,
+    beat: Beat,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
     campaign_at: Option<Moment>,
     /// Where the leader's log started, when it last said that this node was behind that.
@@ -215,7 +217,7 @@ impl Consensus {
             thrift: Thrift::new(&config),
             lazy_writes: None,
             now,
-            tick_at: now,
+            beat: Beat::new(config.heartbeat, now),
             campaign_at: None,
             leader_base: None,
             trail: Trail::default(),
@@ -295,7 +297,7 @@ impl Consensus {
             return Moment(0);
         }
         let thrift_at = self.release_at().min(self.lazy_writes_due_at());
-        self.tick_at.min(self.campaign_at.unwrap_or(Moment::MAX)).min(thrift_at)
+        self.beat.wake_at().min(self.campaign_at.unwrap_or(Moment::MAX)).min(thrift_at)
     }
 
     /// # Panics

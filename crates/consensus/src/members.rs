@@ -4,7 +4,7 @@
 //! of its sender and of its receiver, and is dropped unless both are current. So nothing that a member promised before a
 //! restart is counted once the restart is known, and nothing that was said to the earlier incarnation reaches the later.
 //!
-//! Members learn all this from *hellos*, which each sends to every other at every heartbeat. A hello echoes the time of
+//! Members learn all this from *hellos*, which each sends to every other [at every heartbeat or two](crate::beat). A hello echoes the time of
 //! the last one that came the other way, which proves that the link works in both directions.
 //!
 //! This is also where the final state of a member that stopped gracefully is kept. It becomes a *voucher* for that
@@ -110,6 +110,12 @@ pub(crate) struct Condition {
 }
 
 impl Condition {
+    /// Whether it asks nothing of the others.
+    pub fn is_sound(self) -> bool {
+        let has_store = self.store.is_usable && self.store.stalled_for.is_zero();
+        self.report.is_voter && has_store && self.can_save() && !self.is_leaving && !self.is_saving_seats
+    }
+
     pub fn can_save(self) -> bool {
         !self.is_disk_full && !self.is_disk_hung
     }

@@ -50,7 +50,7 @@ impl Consensus {
             Message::Admitted { loss, .. } if !self.recovery.has_joined() && self.report().is_forked_by(loss) => {}
             Message::Admitted { log_id, entry, loss } => self.handle_admitted(log_id, entry, loss, &envelope.seats),
             Message::Raft(message) if is_congested && !message.entries.is_empty() => {}
-            Message::Raft(message) => self.handle_raft_in_order(member, message),
+            Message::Raft(message) => self.handle_raft_in_order(now, member, message),
             Message::Committed(entry) if self.recovery.has_joined() => {
                 self.learn_committed(entry);
                 self.trail.note(now, entry.index, LogIndex(self.raft.raft.raft_log.committed), self.config.heartbeat);
@@ -179,11 +179,16 @@ impl Consensus {
         Some(envelope.from)
     }
 
-    fn handle_raft_in_order(&mut self, member: u8, message: RaftMessage) {
+    fn handle_raft_in_order(&mut self, now: Moment, member: u8, message: RaftMessage) {
         let last = |this: &Self| LogIndex(this.raft.raft.raft_log.last_index());
         let bytes_max = self.config.recent_bytes.max(APPENDS_IN_FLIGHT * 1024);
         self.early_appends.keep_if_early(member, &message, last(self), bytes_max);
+        let heartbeat_term = message.is_heartbeat().then_some(Term(message.term));
         self.handle_raft(member, message);
+        let has_taken_it = self.leader() == Some(member) && self.raft.raft.election_elapsed == 0;
+        if heartbeat_term == Some(self.term()) && has_taken_it {
+            self.beat.prompt(now);
+        }
         while let Some((member, message)) = self.early_appends.take_due(self.term(), last(self)) {
             self.handle_raft(member, message);
         }

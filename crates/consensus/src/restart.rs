@@ -90,7 +90,7 @@ impl Consensus {
         if self.is_leader() {
             self.raft.raft.become_follower(self.raft.raft.term, INVALID_ID);
         }
-        self.tick_at = now;
+        self.beat.restart(now);
     }
 
     /// Whether a stop has done all that it can: the log is synced, and the keeper has the final state.

@@ -79,6 +79,10 @@ impl RaftMessage {
         Self { term: term.0, log_term: after.term.0, index: after.index.0, commit: after.index.0, ..Self::default() }
     }
 
+    pub fn is_heartbeat(&self) -> bool {
+        KINDS.get(usize::from(self.kind)) == Some(&MessageType::MsgHeartbeat)
+    }
+
     pub fn from_raft(mut message: eraftpb::Message) -> Option<Self> {
         Some(Self {
             kind: KINDS.iter().position(|&kind| kind == message.get_msg_type())? as u8,

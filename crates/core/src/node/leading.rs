@@ -58,6 +58,7 @@ impl Node {
             leader.canvass_holders(now);
         }
         self.leader = Some(leader);
+        self.consensus.beat_from(now);
         self.detours.begin_to_lead();
         self.admit_itself();
         for (member, incarnation, message) in std::mem::take(&mut self.early_messages) {

@@ -18,13 +18,16 @@ impl Node {
             transactions: self.gateway.open_count(),
             ..Pulse::default()
         };
-        // An answer may wait for a heartbeat at each end, and between sites for two.
+        // An answer may wait for a heartbeat at each end, and between followers or sites for two.
         let overdue = |answered_at: Moment, heartbeats: u32| {
             let silence = now.since(answered_at);
             silence.checked_sub(heartbeats * tuning.timeouts.heartbeat).filter(|_| silence < tuning.upkeep.window)
         };
         let members = placement.nodes(self.id.site).filter(|&node| node != self.id);
-        let members = members.filter_map(|node| Some((overdue(self.consensus.answered_at(node.member)?, 2)?, node)));
+        let usual =
+            |member| if [Some(member), Some(self.id.member)].contains(&self.consensus.leader()) { 2 } else { 4 };
+        let members = members
+            .filter_map(|node| Some((overdue(self.consensus.answered_at(node.member)?, usual(node.member))?, node)));
         let member = members.max().map(|(overdue, node)| (placement.node_name(node), overdue));
         let sites = self.leader.as_ref().map(|leader| leader.take_pulse(now, &mut pulse)).into_iter().flatten();
         let site = sites.filter_map(|(site, answered_at)| Some((overdue(answered_at, 4)?, site))).max();
