@@ -19,6 +19,7 @@ use tidemark_value::{SqlError, Timestamp, Type, Value, sqlstate};
 use tokio::time::sleep;
 
 use crate::Backend;
+use crate::looks::next_look;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A page writes as much as a hundred bookings do, on every node that holds the rows. So a step has one page at a site
@@ -37,7 +38,7 @@ pub async fn build_indexes(backend: Arc<dyn Backend>) {
     // The parts of which a step has run out of time, as one may with a costly rule. They go on a page at a time.
     let mut slow = BTreeSet::new();
     loop {
-        sleep(LOOK_INTERVAL).await;
+        next_look(LOOK_INTERVAL).await;
         load.measure(&*backend);
         let parts = backend.list(unbuilt_indexes);
         refused_since.retain(|part, _| parts.contains(part));

@@ -15,6 +15,7 @@ mod counter_teller;
 mod index_builder;
 mod ledger;
 mod listener;
+mod looks;
 mod protocol;
 mod registry;
 mod schema_cleanup;

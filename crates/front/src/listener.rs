@@ -26,6 +26,7 @@ use crate::accounts::Account;
 use crate::connection::run_session;
 use crate::counter_teller::tell_of_counters;
 use crate::index_builder::build_indexes;
+use crate::looks::next_look;
 use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
 use crate::registry::{Caller, Full, Registration};
@@ -109,7 +110,7 @@ pub async fn serve(
 /// A node whose store is being rebuilt answers nothing, perhaps for many minutes. Its clients should try their next host.
 async fn close_sessions_while_not_serving(front: Arc<Front>) {
     loop {
-        tokio::time::sleep(CATCH_UP_WAIT).await;
+        next_look(CATCH_UP_WAIT).await;
         if front.backend.view().is_none() {
             front.registry.close_present().await;
         }
@@ -120,7 +121,7 @@ async fn close_sessions_while_not_serving(front: Arc<Front>) {
 async fn stop_dropped_roles(front: Arc<Front>) {
     let (mut checked, mut checked_roles) = (None, Vec::new());
     loop {
-        tokio::time::sleep(CATCH_UP_WAIT).await;
+        next_look(CATCH_UP_WAIT).await;
         let Some(view) = front.backend.view() else { continue };
         let roles = front.registry.roles();
         // A login that began before its role was dropped may have ended since the last look.

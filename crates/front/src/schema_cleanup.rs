@@ -10,6 +10,7 @@ use tidemark_sql::awaiting_cleanup;
 use tokio::time::sleep;
 
 use crate::Backend;
+use crate::looks::next_look;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// While a site is away each try is refused, and the wait doubles up to this.
@@ -19,7 +20,7 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 pub async fn clean_up_schema(backend: Arc<dyn Backend>) {
     let mut wait = Duration::ZERO;
     loop {
-        sleep(LOOK_INTERVAL).await;
+        next_look(LOOK_INTERVAL).await;
         let found = backend.list(awaiting_cleanup);
         let view = backend.view().filter(|view| !found.is_empty() && view.plan().may_administer(view.site()));
         let Some(rank) = view.map(|view| view.plan().placement.rank(view.site())) else {

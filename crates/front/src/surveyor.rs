@@ -9,9 +9,9 @@ use std::time::Duration;
 use tidemark_executor::{Call, Input, Program, Statement};
 use tidemark_sql::{Survey, SurveyFinding};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 use crate::Backend;
+use crate::looks::next_look;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -19,7 +19,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 pub async fn survey_foreign_keys(backend: Arc<dyn Backend>) {
     let mut findings = BTreeMap::new();
     loop {
-        sleep(LOOK_INTERVAL).await;
+        next_look(LOOK_INTERVAL).await;
         let due = backend.list(Survey::due);
         findings.retain(|survey, _| due.contains(survey));
         let new = Vec::from_iter(due.into_iter().filter(|survey| !findings.contains_key(survey)));

@@ -162,8 +162,9 @@ impl Driver {
         Sleep { since, length }
     }
 
-    pub fn wake(&mut self, Sleep { since, length }: Sleep, ready: &mut Vec<Token>) {
+    pub fn wake(&mut self, Sleep { since, length }: Sleep, woke_at: Moment, ready: &mut Vec<Token>) {
         self.services.mailbox.note_awake();
+        self.services.recorder.oversleep.note(woke_at.since(since + length));
         if let Some(load) = self.load.note_sleep(since, clock::now(), || self.services.recorder.usual_client_wait()) {
             self.handle(Input::Load(load));
         }

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::driver::Driver;
 use crate::mailbox::{Event, Mailbox};
 use crate::poller::Poller;
-use crate::{core_share, process};
+use crate::{clock, core_share, process};
 
 pub struct Helm {
     pub mailbox: Arc<Mailbox>,
@@ -41,10 +41,11 @@ impl Helm {
         let (mut driver, mut ready) = (self.driver.get_or_init(|| Mutex::new(driver)).lock(), Vec::new());
         loop {
             let sleep = driver.take_own_turn();
-            MutexGuard::unlocked(&mut driver, || {
+            let woke_at = MutexGuard::unlocked(&mut driver, || {
                 self.poller.wait(sleep.length, &mut ready).expect("a poller that has worked once goes on working");
+                clock::now()
             });
-            driver.wake(sleep, &mut ready);
+            driver.wake(sleep, woke_at, &mut ready);
         }
     }
 

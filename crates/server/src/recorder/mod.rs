@@ -4,6 +4,8 @@
 //! piece of work. A thread of the recorder's own reads those twenty times a second, and adds what the kernel and the core
 //! know. It takes no lock that a stalled thread could hold for long, and writes no file itself. So if it wakes late,
 //! the whole process has been paused.
+//!
+//! While the node has next to nothing to do, it reads them only twice a second. They keep their longest piece, so no stall is missed.
 
 mod cause;
 mod files;
@@ -25,12 +27,15 @@ pub use self::cause::Cause;
 use self::files::Files;
 use self::kernel::Steal;
 pub use self::kernel::{ThreadClock, ThreadTimes};
-use self::sample::{Sample, table};
+use self::sample::{Sample, longest_wait_in, table};
 pub use self::stopwatch::Stopwatch;
 use crate::{clock, process};
 
 /// Between two samples.
 pub const INTERVAL: Duration = Duration::from_millis(50);
+const QUIET_INTERVAL: Duration = Duration::from_millis(500);
+/// A node is quiet while its core thread runs for less than this part of the time, and its client thread sleeps.
+const QUIET_SHARE: f32 = 0.1;
 const SAMPLES_KEPT: usize = 120;
 /// A record is saved this many samples after the stall began, so that it usually shows the end as well.
 const SAMPLES_AFTER: usize = 30;
@@ -43,10 +48,13 @@ pub struct Recorder {
     pub turn: Stopwatch,
     pub log_sync: Stopwatch,
     pub store_write: Stopwatch,
+    /// How much longer than it meant to the core thread has slept. That shows a pause which ends before the next sample is due.
+    pub oversleep: Stopwatch,
     /// How long a task waits for a client thread.
     client_queue: Stopwatch,
     core_thread: OnceLock<ThreadClock>,
-    pulse: Mutex<Pulse>,
+    /// The latest, and the one with the longest wait since the last sample.
+    pulses: Mutex<(Pulse, Option<Pulse>)>,
     samples: Mutex<VecDeque<Sample>>,
     stalls: Mutex<BTreeMap<Cause, u64>>,
 }
@@ -57,6 +65,8 @@ struct Sampler {
     clients: Handle,
     /// How often that thread had fallen asleep or woken by the last probe. The count is odd while it sleeps.
     client_naps: u64,
+    /// How many samples in a row have been quiet.
+    quiet_samples: usize,
     stall_min: Duration,
     files: Files,
     own_thread: ThreadClock,
@@ -81,6 +91,7 @@ impl Recorder {
                 recorder,
                 clients,
                 client_naps: 0,
+                quiet_samples: 0,
                 stall_min,
                 files,
                 own_thread,
@@ -101,7 +112,11 @@ impl Recorder {
 
     /// For the core thread, at least once in each [`INTERVAL`].
     pub fn note_pulse(&self, pulse: Pulse) {
-        *self.pulse.lock() = pulse;
+        let (latest, worst) = &mut *self.pulses.lock();
+        if worst.as_ref().is_none_or(|worst| longest_wait_in(worst) <= longest_wait_in(&pulse)) {
+            *worst = Some(pulse.clone());
+        }
+        *latest = pulse;
     }
 
     /// The last few seconds, as they would be saved.
@@ -121,17 +136,28 @@ impl Recorder {
         waits.get(waits.len() / 2).copied().unwrap_or_default()
     }
 
+    fn take_pulse(&self) -> Pulse {
+        let (latest, worst) = &mut *self.pulses.lock();
+        worst.take().unwrap_or_else(|| latest.clone())
+    }
+
     fn recent(&self) -> Vec<Sample> {
         self.samples.lock().iter().cloned().collect()
     }
 }
 
+/// How often a client thread that has only its timers and a few statements to serve may fall asleep or wake in `interval`.
+fn naps_max(interval: Duration) -> u64 {
+    8 * (interval.as_micros() / INTERVAL.as_micros()) as u64
+}
+
 impl Sampler {
     fn run(mut self) {
         loop {
-            let due = clock::now() + INTERVAL;
-            std::thread::sleep(INTERVAL);
-            let sample = self.take_sample(due);
+            let is_quiet = self.quiet_samples >= SAMPLES_BETWEEN && self.since_onset.is_none();
+            let (began, interval) = (clock::now(), if is_quiet { QUIET_INTERVAL } else { INTERVAL });
+            std::thread::sleep(interval);
+            let sample = self.take_sample(began, interval);
             let is_stalled = sample.longest_wait() >= self.stall_min;
             let mut samples = self.recorder.samples.lock();
             if samples.len() == SAMPLES_KEPT {
@@ -143,31 +169,38 @@ impl Sampler {
         }
     }
 
-    /// It should have woken at `due`.
-    fn take_sample(&mut self, due: Moment) -> Sample {
+    /// It `began` to sleep then, and meant to for `interval`.
+    fn take_sample(&mut self, began: Moment, interval: Duration) -> Sample {
         let (now, recorder) = (clock::now(), &self.recorder);
         let own = self.own_thread.read().since_last(&mut self.own_times);
         let core =
             recorder.core_thread.get().map(ThreadClock::read).unwrap_or_default().since_last(&mut self.core_times);
-        let late = now.since(due);
+        let late = now.since(began + interval);
         let mut sample = Sample {
             wall: clock::wall(),
-            length: INTERVAL + late,
-            paused: late.saturating_sub(own.waiting),
+            length: interval + late,
+            paused: late.saturating_sub(own.waiting).max(recorder.oversleep.read(now).saturating_sub(core.waiting)),
             stolen: Duration::ZERO,
             turn: recorder.turn.read(now),
             core,
             log_sync: recorder.log_sync.read(now),
             store_write: recorder.store_write.read(now),
             client_queue: recorder.client_queue.read(now),
-            pulse: recorder.pulse.lock().clone(),
+            pulse: recorder.take_pulse(),
         };
         sample.stolen = self.steal.since_last(now, sample.longest_wait() >= self.stall_min);
         // A thread that has slept since the last probe has kept no task waiting, and another would only wake it.
         let naps = self.clients.metrics().worker_park_unpark_count(0);
-        let has_slept = naps % 2 == 1 && naps <= self.client_naps + 2;
+        let has_slept = naps % 2 == 1 && naps <= std::mem::replace(&mut self.client_naps, naps) + naps_max(interval);
+        let is_quiet = core.running < interval.mul_f32(QUIET_SHARE) && sample.longest_wait() < self.stall_min;
+        self.quiet_samples = match is_quiet {
+            true if has_slept => self.quiet_samples.saturating_add(1),
+            // One probe shows whether it is stuck.
+            true if self.quiet_samples >= SAMPLES_BETWEEN => SAMPLES_BETWEEN - 2,
+            true => self.quiet_samples,
+            false => 0,
+        };
         if !recorder.client_queue.is_running() && !has_slept {
-            self.client_naps = naps;
             recorder.client_queue.start(now);
             let recorder = recorder.clone();
             // A task from outside goes ahead of the thread's own queue, and one that it spawns goes behind.

@@ -17,7 +17,7 @@ pub struct Sample {
     /// When it was taken, and how long after the one before.
     pub wall: Tick,
     pub length: Duration,
-    /// How late the recorder woke, although it was not waiting for a core.
+    /// How late the recorder or the core thread woke, although it was not waiting for a core.
     pub paused: Duration,
     pub stolen: Duration,
     pub turn: Duration,
@@ -35,8 +35,12 @@ impl Sample {
 
     pub fn longest_wait(&self) -> Duration {
         let own = [self.paused, self.turn, self.log_sync, self.store_write, self.client_queue];
-        own.into_iter().fold(self.pulse.commit_wait.max(self.peer_overdue()), Duration::max)
+        own.into_iter().fold(longest_wait_in(&self.pulse), Duration::max)
     }
+}
+
+pub fn longest_wait_in(pulse: &Pulse) -> Duration {
+    pulse.overdue_peer.iter().map(|(_, overdue)| *overdue).fold(pulse.commit_wait, Duration::max)
 }
 
 /// As CSV, with a header.

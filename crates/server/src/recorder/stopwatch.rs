@@ -25,6 +25,11 @@ impl Stopwatch {
         self.longest.fetch_max(elapsed(self.began.swap(0, Relaxed), now), Relaxed);
     }
 
+    /// For a piece that has ended.
+    pub fn note(&self, length: Duration) {
+        self.longest.fetch_max(length.as_micros() as u64, Relaxed);
+    }
+
     pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
         self.start(clock::now());
         let done = work();
