@@ -5,5 +5,6 @@ fn main() {
     println!("cargo::rerun-if-changed=../server/build.rs");
     if std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|system| system == "linux") {
         println!("cargo::rustc-link-arg=-Wl,--allow-multiple-definition");
+        println!("cargo::rustc-link-arg=-Wl,-z,max-page-size=0x200000");
     }
 }
