@@ -7,8 +7,8 @@ use tidemark_base::Moment;
 
 use crate::{Consensus, LogWrite};
 
-/// In units of [`crate::Config::thrift`]: when the writes are made if the node is awake, and when it wakes for that.
-const WAITS: [u32; 2] = [4, 6];
+/// In halves of a heartbeat: when the writes are made if the node is awake, and when it wakes for that. A heartbeat comes in between.
+pub(crate) const WAITS: [u32; 2] = [2, 5];
 /// A member that is catching up fills these at once, and so is not slowed.
 const ENTRIES_MAX: usize = 32;
 const BYTES_MAX: usize = 64 << 10;
@@ -40,10 +40,10 @@ impl Consensus {
     pub(crate) fn review_lazy_writes(&mut self) {
         let is_following = self.leader().is_some() && !self.is_leader() && self.is_voter() && !self.is_leaving;
         let can_wait = is_following && self.first_uncommitted().is_none() && self.stop.is_none();
-        self.lazy_writes.take_if(|lazy| !can_wait || self.now >= lazy.since + self.config.thrift * WAITS[0]);
+        self.lazy_writes.take_if(|lazy| !can_wait || self.now >= lazy.since + self.config.heartbeat / 2 * WAITS[0]);
     }
 
     pub(crate) fn lazy_writes_due_at(&self) -> Moment {
-        self.lazy_writes.as_ref().map_or(Moment::MAX, |lazy| lazy.since + self.config.thrift * WAITS[1])
+        self.lazy_writes.as_ref().map_or(Moment::MAX, |lazy| lazy.since + self.config.heartbeat / 2 * WAITS[1])
     }
 }

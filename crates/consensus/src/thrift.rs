@@ -19,6 +19,7 @@ use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 use tidemark_base::Moment;
 
+use crate::lazy_write::WAITS;
 use crate::wire::Message;
 use crate::{Config, Consensus, EntryId, LogIndex, Output, Term};
 
@@ -63,6 +64,8 @@ struct Follower {
     held: VecDeque<(u64, Moment, Output)>,
     /// When it must hear of a commit that it has not been told of.
     notice_at: Option<Moment>,
+    /// When an append for it was last made.
+    appended_at: Moment,
 }
 
 impl Thrift {
@@ -107,6 +110,14 @@ impl Consensus {
         let (raft, thrift) = (&self.raft.raft, &self.thrift);
         let (member, reach) = (message.to as usize - 1, message.index + message.entries.len() as u64);
         let follower = &thrift.followers[member];
+        // Each answer to a heartbeat has Raft ask again for the acknowledgement that a lazy write keeps back.
+        let is_only_lazy = message.entries.is_empty()
+            && self.now.since(follower.appended_at) < self.config.heartbeat / 2 * WAITS[1]
+            && raft.prs().get(message.to).is_some_and(|progress| progress.state == ProgressState::Replicate)
+            && self.members.condition(member as u8).is_some_and(|it| it.report.last == self.report().last);
+        if follower.is_spare && is_only_lazy {
+            return;
+        }
         let is_held = follower.is_spare
             && thrift.outrun < 0.5
             && raft.prs().get(message.to).is_some_and(|progress| progress.state == ProgressState::Replicate)
@@ -115,6 +126,7 @@ impl Consensus {
         let tells_of_commit = message.commit.min(reach) >= raft.raft_log.committed;
         let Some(append) = self.address_raft(message) else { return };
         let follower = &mut self.thrift.followers[member];
+        follower.appended_at = self.now;
         if is_held {
             follower.held.push_back((reach, self.now + self.config.thrift / 2, append));
         } else {

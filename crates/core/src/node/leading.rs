@@ -152,11 +152,13 @@ impl Node {
             crate::archive::date(&mut events, self.time.at(now));
         }
         let leader = self.leader.as_mut().expect("it has just been polled");
-        let index = match leader.is_gathering() {
-            true => {
-                let awaited = events.iter().map(awaited_by).fold(MemberSet::default(), MemberSet::union);
-                self.consensus.propose_thriftily(encode(&events), awaited)
-            }
+        // A lone client may go on to read at another node, so all hear of its commit at once.
+        let awaited = match leader.is_gathering() {
+            true => events.iter().map(awaited_by).fold(MemberSet::default(), MemberSet::union),
+            false => MemberSet::ALL,
+        };
+        let index = match self.context.tuning.clocks.is_thrifty {
+            true => self.consensus.propose_thriftily(encode(&events), awaited),
             false => self.consensus.propose(encode(&events)),
         };
         leader.note_proposed(now, index, events);

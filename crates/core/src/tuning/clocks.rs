@@ -21,8 +21,10 @@ pub struct ClockTuning {
     /// The time between two log entries, unless clients wait for them (`leader/pending/cadence.rs`).
     /// It is three times this on a crowded machine.
     pub entry_interval: Duration,
-    /// The share of entries whose clients must overlap, for entries to wait for company and to go by a thrifty quorum.
+    /// The share of entries whose clients must overlap, for entries to wait for company.
     pub overlap_min: f32,
+    /// Whether an entry goes at first only to as many members as its commit needs (`consensus/src/thrift.rs`). Tests compare the two.
+    pub is_thrifty: bool,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
     pub hold_max: Duration,
     /// How long before the last upstream mark is due a site goes to the tide, if this many transactions wait for it.
@@ -46,6 +48,7 @@ impl Default for ClockTuning {
             choice_interval: Duration::from_millis(700),
             entry_interval: Duration::from_millis(4),
             overlap_min: 0.3,
+            is_thrifty: true,
             hold_max: Duration::from_millis(600),
             head_start: Duration::from_millis(40),
             head_start_from: 48,

@@ -1,4 +1,4 @@
-//! A site whose clients overlap spares one member most of the work of each entry. No client may notice.
+//! A site spares one member most of the work of each entry. No client may notice.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ fn start_busy(is_thrifty: bool) -> Result<Simulation, Violation> {
     let mut mix = mix();
     mix.sync_time = Duration::from_micros(400);
     mix.tuning.clocks.overlap_min = if is_thrifty { mix.tuning.clocks.overlap_min } else { f32::INFINITY };
+    mix.tuning.clocks.is_thrifty = is_thrifty;
     let mut cluster = start_with(mix)?;
     write_steadily(&mut cluster, &members(TOP), 100)?;
     Ok(cluster)
@@ -56,6 +57,27 @@ fn one_member_syncs_seldom_and_yet_every_member_applies_each_entry_within_millis
         assert!(step < 8 || roles.iter().all(|&node| applied(&cluster, node) >= due), "at step {step}");
     }
     assert!(syncs[1] + syncs[2] < syncs[0] * 3 / 2, "{syncs:?}");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_lone_clients_write_is_seen_at_every_member_at_once_and_is_on_every_disk_within_three_heartbeats() -> Script {
+    let mut mix = mix();
+    mix.sync_time = Duration::from_micros(400);
+    let mut cluster = start_with(mix)?;
+    let (roles, notes, mut spared) = (cluster.roles(TOP), cluster.place("notes", "TOP"), 0);
+    for key in 0..30 {
+        cluster.commit(roles[usize::from(key) % 3], notes, key)?;
+        let entry = cluster.status(roles[0]).expect("it runs").applied;
+        let has_applied = |cluster: &Simulation, node| cluster.status(node).expect("it runs").applied >= entry;
+        assert!(cluster.run_until(millis(3), |cluster| roles.iter().all(|&node| has_applied(cluster, node)))?);
+        cluster.run_for(millis(3))?;
+        let disks =
+            |cluster: &Simulation| roles.iter().filter(|&&it| cluster.log_state(it).last.index.0 >= entry).count();
+        spared += 3 - disks(&cluster);
+        assert!(disks(&cluster) >= 2 && cluster.run_until(millis(150), |cluster| disks(cluster) == 3)?);
+    }
+    assert!(spared >= 15, "{spared}");
     cluster.finish().map(drop)
 }
 

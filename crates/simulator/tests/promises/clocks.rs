@@ -85,7 +85,7 @@ fn after_a_long_stop_of_everything_one_wrong_clock_does_not_set_the_time() -> Sc
         restart_at(&mut cluster, &everyone_but(TOP), truth)?;
         restart_at(&mut cluster, &members(TOP), wrong)?;
         let time = check_well(&mut cluster)?;
-        assert!(truth < time && time < truth + (cluster.now() - began) + millis(100));
+        assert!(truth < time && time < truth + (cluster.now() - began) + millis(100), "{time:?} since {truth:?}");
         cluster.finish()?;
     }
     Ok(())
