@@ -23,7 +23,7 @@ use super::intents::Intents;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
-use crate::run::{Changed, Overlay, Rewritten};
+use crate::run::{Changed, Overlay, Rewritten, SortKey};
 use crate::site::{Frontier, SiteState, StageChange, Stages, is_purged};
 use crate::{LogIndex, Outcome, Retention, Tuning};
 
@@ -56,8 +56,8 @@ pub(super) struct Pending {
     /// Where each entry that is closed and not yet applied will leave the site.
     foreseen: VecDeque<(LogIndex, Standing)>,
     /// What each entry put in the overlay.
-    overlaid: VecDeque<(LogIndex, Vec<(Bytes, Position)>)>,
-    overlaid_now: Vec<(Bytes, Position)>,
+    overlaid: VecDeque<(LogIndex, Vec<(SortKey, Position)>)>,
+    overlaid_now: Vec<(SortKey, Position)>,
     /// The entry that commits each of the overlay's large updates.
     large_entries: VecDeque<LogIndex>,
     /// The memory of the large transactions in each entry.
@@ -148,7 +148,7 @@ impl Pending {
         for update in event.updates() {
             for (place, write) in update.writes.iter().enumerate() {
                 self.overlay.insert(write, update.position, place);
-                self.overlaid_now.push((write.key.clone(), update.position));
+                self.overlaid_now.push((SortKey::of(&write.key), update.position));
                 if let Some(written) = &mut self.written {
                     written.keys.push(write.key.clone());
                 }

@@ -24,6 +24,7 @@ mod receipts;
 mod repeats;
 mod rows;
 mod shelf;
+mod sort_key;
 mod summary_changes;
 mod unfinished_reseed;
 
@@ -44,6 +45,7 @@ pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, FirstTry, Packed, Ran};
 pub(crate) use self::receipts::receipt_for_restored;
 use self::rows::Rows;
+pub(crate) use self::sort_key::SortKey;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::read::{Pin, ReadRequest, View};
 use crate::rules::Read;
