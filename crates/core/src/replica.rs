@@ -14,7 +14,7 @@ use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
 use crate::read::Readers;
 use crate::site::SiteState;
-use crate::{Batch, DiskError, EntryId, LogIndex, MemoryStore, Retention, Store, View};
+use crate::{Batch, DiskError, EntryId, LogEntry, LogIndex, MemoryStore, Retention, Store, View};
 
 pub(crate) struct Replica {
     pub state: SiteState,
@@ -80,7 +80,8 @@ impl Replica {
         })
     }
 
-    pub fn apply(&mut self, id: EntryId, events: Vec<Event>, batch: &mut Batch) -> Option<Record> {
+    pub fn apply(&mut self, entry: &LogEntry, events: Vec<Event>, batch: &mut Batch) -> Option<Record> {
+        let id = entry.id;
         assert_eq!(id.index.0, self.state.applied.index.0 + 1, "entries are applied in order, and none is skipped");
         match &events[..] {
             [Event::Adopt(adoption)] => return self.adopt(id, adoption, batch),
@@ -93,7 +94,7 @@ impl Replica {
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
         let has_settings = events.iter().any(|event| matches!(event, Event::Conduct(_) | Event::Appoint(_)));
-        let record = self.state.apply(self.context.placement(), id, events, batch);
+        let record = self.state.apply(self.context.placement(), entry, events, batch);
         if has_settings {
             self.context = self.state.placing.with_logged_settings(self.context.clone());
         }
@@ -251,7 +252,8 @@ mod tests {
 
         fn apply(&mut self, event: Event) {
             let (index, mut batch) = (LogIndex(self.replica.stored.0 + 1), Batch::default());
-            self.replica.apply(EntryId { term: Term(1), index }, vec![event], &mut batch);
+            let entry = LogEntry { id: EntryId { term: Term(1), index }, data: crate::codec::encode(&[&event]) };
+            self.replica.apply(&entry, vec![event], &mut batch);
             self.replica.seal(&mut batch, self.replica.view.time);
             self.store.write(&batch);
             self.retention = batch.retention.unwrap_or(self.retention.clone());

@@ -447,11 +447,12 @@ impl Node {
     fn apply(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let mut batch = Batch::default();
         self.replica.state.lineage.get_or_insert(self.id.member);
-        for LogEntry { id, data } in self.entries_to_apply() {
+        for entry in self.entries_to_apply() {
+            let LogEntry { id, ref data } = entry;
             let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id)) {
                 Some(events) => events,
                 None if data.is_empty() => Vec::new(),
-                None => decode_sharing::<tidemark_base::adapter::List<_>>(&data)?.0,
+                None => decode_sharing::<tidemark_base::adapter::List<_>>(data)?.0,
             };
             self.gateway.note_term(now, id.term);
             for event in &events {
@@ -461,7 +462,7 @@ impl Node {
                 self.observe(now, id, event);
             }
             let has_appointment = events.iter().any(|event| matches!(event, Event::Appoint(_)));
-            let record = self.replica.apply(id, events, &mut batch);
+            let record = self.replica.apply(&entry, events, &mut batch);
             self.check_format()?;
             if let Some(leader) = &mut self.leader {
                 leader.note_applied(&self.replica.state, record);

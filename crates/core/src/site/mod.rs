@@ -52,7 +52,7 @@ use self::shelf::Shelf;
 pub(crate) use self::stages::{Carrier, PieceRecords, StageChange, Stages};
 use self::tails::Tails;
 use crate::codec::{decode, encode};
-use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
+use crate::{Batch, DiskError, EntryId, LogEntry, RecordWrite, Store};
 
 const STATE_KEY: &[u8] = b"s";
 
@@ -121,11 +121,11 @@ impl SiteState {
         batch.records.push(RecordWrite::Put { key: Bytes::from_static(STATE_KEY), value: encode(self) });
     }
 
-    /// Applies one entry, adding its writes to `batch`. Returns the record that it adds to the stream, if any.
+    /// Applies one entry, whose `events` these are, adding its writes to `batch`. Returns the record that it adds to the stream, if any.
     pub fn apply(
         &mut self,
         placement: &Placement,
-        id: EntryId,
+        entry: &LogEntry,
         events: Vec<Event>,
         batch: &mut Batch,
     ) -> Option<Record> {
@@ -138,8 +138,9 @@ impl SiteState {
         }
         self.feed.apply(placement, site, &events, &mut batch.records);
         let (mut items, mut collection, mut is_founded_now) = (Vec::new(), None, false);
-        for event in events {
+        for (place, event) in events.into_iter().enumerate() {
             self.frontier.apply(placement, &event, &mut items);
+            self.tails.note(&event, &entry.data, place);
             if let Event::Fill { source, chunk, replacement } = &event {
                 let shelf = self.frontier.new_copies.fill_from(*source).shelf;
                 batch
@@ -154,9 +155,6 @@ impl SiteState {
             match event {
                 Event::Install { bytes } => self.installs.step(placement, site, bytes, &mut self.feed, batch),
                 Event::Publish(item) => items.push(item),
-                Event::Receive { writer, items, through, marks, .. } => {
-                    self.tails.note(writer, through, marks.early, items)
-                }
                 Event::Reseed { writer, .. } => self.tails.forget(writer),
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
@@ -177,7 +175,7 @@ impl SiteState {
             }
         }
         let record = self.outbox.append(placement, site, since, items, self.frontier.own.marks, &mut batch.records);
-        (self.applied, batch.applied) = (id, id.index);
+        (self.applied, batch.applied) = (entry.id, entry.id.index);
         if let Some(collection) = collection {
             self.collect_garbage(placement, &collection, batch);
         } else if is_founded_now {
