@@ -46,7 +46,9 @@ impl Consensus {
 
     /// Has a leader's heartbeats fall on the moments at which its caller wakes anyway: `now`, and every heartbeat from then on.
     pub fn beat_from(&mut self, now: Moment) {
-        self.beat.restart(now + self.config.heartbeat);
+        if self.members.size() > 1 {
+            self.beat.restart(now + self.config.heartbeat);
+        }
     }
 
     fn count_tick(&mut self, now: Moment, may_campaign: bool, has_just_heard_leader: bool) {

@@ -81,6 +81,9 @@ fn a_site_that_restarts_years_off_and_alone_leaves_the_time_as_it_is() -> Script
 fn after_a_long_stop_of_everything_one_wrong_clock_does_not_set_the_time() -> Script {
     for wrong in [EPOCH + 30 * YEAR, Tick(0)] {
         let mut cluster = start()?;
+        // No ping outlasts a long stop. One that did would bring the time from before it.
+        cluster.nodes().into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.run_for(millis(200))?;
         let (began, truth) = (cluster.now(), EPOCH + YEAR);
         restart_at(&mut cluster, &everyone_but(TOP), truth)?;
         restart_at(&mut cluster, &members(TOP), wrong)?;
