@@ -182,7 +182,9 @@ fn a_rebuilt_member_has_a_vote_of_its_own_once_all_have_agreed() -> Script {
     let (mut simulation, _, fragment) = start_with_berths(mix())?;
     let [_, rebuilt, wrong] = simulation.roles(TOP);
     rebuild(&mut simulation, rebuilt)?;
-    assert!(simulation.check_copies(TOP, false)?.mismatches.is_empty());
+    assert!(simulation.run_until(millis(60_000), |it| it.status(rebuilt).unwrap().serving)?);
+    let agreed = simulation.check_copies(TOP, false)?;
+    assert!(agreed.mismatches.is_empty() && agreed.not_compared.is_empty());
     simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Lost))?;
     simulation.check_copies(TOP, false)?;
     simulation.settle()?;
