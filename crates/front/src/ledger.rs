@@ -184,7 +184,7 @@ fn kind_of(statement: &Statement) -> LoggedKinds {
 fn rows_of(answer: &Answer) -> (u64, u64) {
     let (rows, written) = match answer.tag {
         Tag::Select(rows) => (rows, 0),
-        Tag::Insert(rows) | Tag::Update(rows) | Tag::Delete(rows) | Tag::Copy(rows) => (rows, rows),
+        Tag::Insert(rows) | Tag::Update(rows) | Tag::Delete(rows) | Tag::Merge(rows) | Tag::Copy(rows) => (rows, rows),
         _ => (0, 0),
     };
     (rows, answer.rows_written.unwrap_or(written))

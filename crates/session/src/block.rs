@@ -1,6 +1,7 @@
 //! Where a client stands between BEGIN and COMMIT, as PostgreSQL would see it.
 
 use pgwire::messages::response::TransactionStatus;
+use tidemark_executor::{Call, Input};
 use tidemark_sql::{Command, Modes};
 use tidemark_value::{Result, SqlError, sqlstate};
 
@@ -59,6 +60,16 @@ impl Block {
     /// Whether the client has sent BEGIN, and so must end the transaction itself.
     pub fn has_begun(&self) -> bool {
         matches!(self.status, BlockStatus::Explicit | BlockStatus::Failed)
+    }
+
+    /// Outside a block, the locks of a `LOCK TABLE` would end with their statement.
+    pub fn require_for_lock(&self, call: &Call) -> Result<()> {
+        let is_run = !matches!(call.input, Input::Compilation | Input::FailedCompilation);
+        if self.status == BlockStatus::None && is_run && tidemark_sql::needs_block(&call.statement.text) {
+            let message = "LOCK TABLE can only be used in transaction blocks";
+            return Err(SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+        Ok(())
     }
 
     pub fn check_accepts(&self, command: &Command) -> Result<()> {

@@ -30,7 +30,14 @@ pub struct Lock {
     pub key: (i64, Option<i64>),
     #[n(1)]
     pub is_shared: bool,
+    /// Set for that of a `LOCK TABLE`, from format 12 on: PostgreSQL's number for its mode. Its key is then the table's serial.
+    #[n(2)]
+    pub table_mode: Option<u8>,
 }
+
+/// For each mode of `LOCK TABLE` from 1 on, a bit for each that it keeps out. The weakest is the lowest bit.
+const TABLE_CONFLICTS: [u8; 8] =
+    [0b1000_0000, 0b1100_0000, 0b1111_0000, 0b1111_1000, 0b1110_1100, 0b1111_1100, 0b1111_1110, 0b1111_1111];
 
 /// What a statement asks of its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -107,11 +114,28 @@ pub enum ClaimResult {
 
 type Holdings = BTreeMap<Bytes, Holding>;
 
+impl Lock {
+    fn excludes(self, other: Self) -> bool {
+        let bit = |mode: u8| usize::from(mode.wrapping_sub(1) % 8);
+        self.key == other.key
+            && match (self.table_mode, other.table_mode) {
+                (None, None) => !(self.is_shared && other.is_shared),
+                (Some(own), Some(other)) => TABLE_CONFLICTS[bit(own)] & 1 << bit(other) != 0,
+                _ => false,
+            }
+    }
+}
+
 impl LockCall {
+    pub(crate) fn for_table(mode: u8, waits: bool) -> Self {
+        let lock = Lock { key: (0, None), is_shared: false, table_mode: Some(mode) };
+        Self::Take { lock, is_for_transaction: true, waits }
+    }
+
     /// What the function of this name does with some lock.
     pub(crate) fn named(name: &str, key: (i64, Option<i64>)) -> Option<Self> {
         let (name, is_shared) = name.strip_suffix("_shared").map_or((name, false), |name| (name, true));
-        let lock = Lock { key, is_shared };
+        let lock = Lock { key, is_shared, table_mode: None };
         let (is_for_transaction, waits) = match name {
             "pg_advisory_lock" => (false, true),
             "pg_try_advisory_lock" => (false, false),
@@ -210,7 +234,7 @@ impl Claim {
 
 impl Holding {
     fn blocks(&self, wanted: Lock) -> bool {
-        self.held.iter().any(|held| held.key == wanted.key && !(held.is_shared && wanted.is_shared))
+        self.held.iter().any(|held| held.excludes(wanted))
     }
 
     /// Whether it waits for a session that, in the end, waits for it.

@@ -98,6 +98,25 @@ pub enum Tag {
     Delete(#[n(0)] u64),
     #[n(4)]
     Copy(#[n(0)] u64),
+    #[n(100)]
+    Merge(#[n(0)] u64),
+    #[n(101)]
+    LockTable,
+    #[n(102)]
+    CreateTableAs,
+    #[n(103)]
+    CreateMaterializedView,
+    #[n(104)]
+    AlterMaterializedView,
+    #[n(105)]
+    DropMaterializedView,
+    /// With the rows that the view now has, which the tag does not show.
+    #[n(106)]
+    Refresh(#[n(0)] u64),
+    #[n(107)]
+    CreateExtension,
+    #[n(108)]
+    DropExtension,
     #[n(5)]
     CreateTable,
     #[n(6)]
@@ -225,6 +244,15 @@ impl fmt::Display for Tag {
             Self::Update(rows) => write!(formatter, "UPDATE {rows}"),
             Self::Delete(rows) => write!(formatter, "DELETE {rows}"),
             Self::Copy(rows) => write!(formatter, "COPY {rows}"),
+            Self::Merge(rows) => write!(formatter, "MERGE {rows}"),
+            Self::LockTable => formatter.write_str("LOCK TABLE"),
+            Self::CreateTableAs => formatter.write_str("CREATE TABLE AS"),
+            Self::CreateMaterializedView => formatter.write_str("CREATE MATERIALIZED VIEW"),
+            Self::AlterMaterializedView => formatter.write_str("ALTER MATERIALIZED VIEW"),
+            Self::DropMaterializedView => formatter.write_str("DROP MATERIALIZED VIEW"),
+            Self::Refresh(_) => formatter.write_str("REFRESH MATERIALIZED VIEW"),
+            Self::CreateExtension => formatter.write_str("CREATE EXTENSION"),
+            Self::DropExtension => formatter.write_str("DROP EXTENSION"),
             Self::CreateTable => formatter.write_str("CREATE TABLE"),
             Self::DropTable => formatter.write_str("DROP TABLE"),
             Self::CreateFunction => formatter.write_str("CREATE FUNCTION"),

@@ -75,6 +75,6 @@ pub use sampling::Guesses;
 pub use spool::Spool;
 pub use survey::{Finding as SurveyFinding, Survey};
 pub use syntax::request_id::request_id_in;
-pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, split, split_paying};
+pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, needs_block, split, split_paying};
 pub use system::DATABASE_NAME;
 pub use validation::{Finding, Validation, ValidationStep};

@@ -54,6 +54,8 @@ enum Kind {
     Least,
     Greatest,
     Collect,
+    /// Into an array that no client sees, so it may be empty, and of any size.
+    Gather,
     Join,
     BitAnd,
     BitOr,
@@ -80,9 +82,14 @@ pub fn resolve_aggregate(name: &str, types: &[Type]) -> Result<Aggregate> {
 }
 
 impl Aggregate {
+    /// See [`crate::OrderedSet::gatherer`].
+    pub(crate) fn gathering(of: Type) -> Self {
+        Self { arguments: vec![of], result: of, kind: Kind::Gather }
+    }
+
     /// Whether its memory grows with every row, as that of `array_agg` does.
     pub fn keeps_its_input(&self) -> bool {
-        matches!(self.kind, Kind::Collect | Kind::Join | Kind::JsonArray(_) | Kind::JsonObject)
+        matches!(self.kind, Kind::Collect | Kind::Gather | Kind::Join | Kind::JsonArray(_) | Kind::JsonObject)
     }
 
     /// Whether [`Accumulator::merge`] gives just what adding the rows one by one would. With floats the order of the sums matters.
@@ -124,6 +131,7 @@ impl Accumulator {
             (Kind::Collect | Kind::JsonArray(_) | Kind::JsonObject, _) => {
                 arguments.iter().try_for_each(|each| self.collect(each))?
             }
+            (Kind::Gather, _) => self.more.get_or_insert_default().collected.push(value.clone()),
             (Kind::Spread { .. }, _) => self.add_to_spread(value)?,
             (Kind::Join, _) => {
                 if self.count > 1 && !arguments[1].is_null() {
@@ -161,6 +169,7 @@ impl Accumulator {
         let parts = collected.iter();
         Ok(match self.kind {
             Kind::Count => Value::Int(self.count),
+            Kind::Gather => collected.into(),
             _ if self.count == 0 => Value::Null,
             Kind::Least | Kind::Greatest | Kind::BitAnd | Kind::BitOr | Kind::BitXor => self.so_far,
             Kind::JsonArray(has_rows) => {

@@ -24,6 +24,7 @@ pub mod json;
 pub mod key;
 mod modifier;
 mod numeric;
+mod ordered_set;
 mod overload;
 mod regex;
 mod resolve;
@@ -43,6 +44,7 @@ pub use error::{ERROR_TEXT_BYTES_MAX, ErrorFields, Result, SqlError};
 pub use inet::Inet;
 pub use modifier::Modifier;
 pub use numeric::Numeric;
+pub use ordered_set::OrderedSet;
 pub use resolve::{
     Body, BuiltinForm, Function, Volatility, builtin_forms, choose_user_function, is_function, is_set_function,
     parameter_names, resolve_function, resolve_operator,

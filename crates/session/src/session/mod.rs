@@ -331,6 +331,7 @@ impl<H: Host> Session<H> {
             let message = format!("{what} cannot run inside a transaction block");
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
         }
+        self.block.require_for_lock(&call)?;
         if self.portals.has_bound_queries() && self.peek_at(&call).is_none_or(|it| it.can_write) {
             for EarlyCall { statement, parameters, cursor } in
                 self.portals.start_before_write(self.settings.search_path())

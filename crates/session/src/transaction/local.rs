@@ -222,7 +222,7 @@ impl Transaction {
             End::Done => writes.any(|it| {
                 it.is_fruitless
                     || !self.has_written()
-                    || matches!(it.tag, Tag::Insert(0) | Tag::Update(0) | Tag::Delete(0))
+                    || matches!(it.tag, Tag::Insert(0) | Tag::Update(0) | Tag::Delete(0) | Tag::Merge(0))
             }),
             End::Failed(error) if !errors::is_accidental(error) => {
                 let failed = self.unanswered().get(answers.len()).filter(|call| !call.read_only);

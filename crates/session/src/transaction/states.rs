@@ -666,8 +666,10 @@ impl Execution {
         let transaction = &*self.transaction;
         // Such an answer seldom depends on what the rows held, and COMMIT checks it behind fences.
         let is_blind = |answer: &Answer| {
-            let has_written =
-                matches!(answer.tag, Tag::Insert(1..) | Tag::Update(1..) | Tag::Delete(1..) | Tag::Copy(_));
+            let has_written = matches!(
+                answer.tag,
+                Tag::Insert(1..) | Tag::Update(1..) | Tag::Delete(1..) | Tag::Merge(1..) | Tag::Copy(_)
+            );
             answer.columns.is_none() && answer.won.is_none() && has_written
         };
         // A wait would cost a block its turn, and COMMIT checks its answers. But none comes after an error outside savepoints.

@@ -43,6 +43,9 @@ pub struct Function {
     /// From format 12 on. An earlier release stored `IMMUTABLE` as `STABLE`.
     #[cbor(n(14), default)]
     pub is_immutable: bool,
+    /// The extension that it is a part of. From format 12 on.
+    #[n(19)]
+    pub extension: Option<String>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -43,7 +43,7 @@ pub use table::{
     Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table, TableColumn,
     VERSION,
 };
-use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId, encoding};
+use tidemark_base::{Access, Direction, Format, Fragment, Position, Row, Span, Stop, TableId, encoding};
 use tidemark_value::{Modifier, Type, row};
 
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
@@ -130,6 +130,15 @@ impl<'run> Catalog<'run> {
             statement_seed: 0,
             scope: Default::default(),
         }
+    }
+
+    /// For what an earlier release can neither run nor read.
+    pub fn require_format_12(&self, what: &str) -> Checked<()> {
+        if self.access.format() < Format::TWELVE {
+            let hint = "Run `tidemark upgrade` once every node has this release.";
+            return Err(unsupported(format!("{what} before format 12"), hint));
+        }
+        Ok(())
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {

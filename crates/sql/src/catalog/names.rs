@@ -178,7 +178,7 @@ pub fn literal(text: &str) -> String {
 pub fn parse_name(text: &str) -> Checked<Name> {
     match identifiers(text, '.').as_deref() {
         Some([name]) => Ok(Name::bare(name)),
-        Some([schema, name]) => Ok(Name { qualifier: Some(schema.clone()), name: name.clone() }),
+        Some(parts @ ([_, _] | [_, _, _])) => crate::syntax::qualified(parts.to_vec()),
         _ => Err(fail(sqlstate::INVALID_NAME, "invalid name syntax")),
     }
 }

@@ -112,6 +112,9 @@ pub struct Table {
     /// Set while it [takes given ids](Self::takes_given_ids), if their end need not raise its versions.
     #[n(38)]
     pub given_ids: Option<GivenIds>,
+    /// Set if it has the rows of a materialized view, whose query is the [`super::View`] of the same name. From format 12 on.
+    #[n(28)]
+    pub is_populated: Option<bool>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -259,6 +262,7 @@ impl Table {
             took_place_at: None,
             key_added_at: None,
             given_ids: None,
+            is_populated: None,
             follows_other_feed: false,
         }
     }
@@ -310,6 +314,12 @@ impl Table {
             "If `tidemark restore` has stopped, run it again. To do without what it has yet to bring back, \
              run ALTER TABLE ... SET (tidemark.awaits_restore = off).",
         ))
+    }
+
+    /// For what may be done to a table, and not to a materialized view.
+    pub fn require_plain(&self) -> Checked<()> {
+        let other = || fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{}\" is not a table", self.name));
+        self.is_populated.map_or(Ok(()), |_| Err(other()))
     }
 
     /// Whether all its rows are from the transaction that has read this definition.

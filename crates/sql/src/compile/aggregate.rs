@@ -1,9 +1,7 @@
-//! Aggregates and `GROUP BY`. Each aggregate's result and each key gets a slot, which the outputs then read.
+//! Aggregates. Each one's result gets a slot, which the outputs then read.
 
-use tidemark_value::{Type, resolve_aggregate};
+use tidemark_value::{Aggregate, Type, resolve_aggregate};
 
-use super::output::{Item, Output};
-use super::scope::ColumnPath;
 use super::select::sort_key;
 use super::{Compiler, Typed, types_of};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
@@ -30,6 +28,27 @@ impl Compiler<'_> {
         }
         self.scope().clause = Some("the arguments of an aggregate");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
+        let (aggregate, arguments, sort) =
+            if call.is_within_group { self.sorted_values(call)? } else { self.aggregated_values(call)? };
+        let filter = self.condition(call.filter.as_ref(), "FILTER")?;
+        let read: Vec<_> =
+            self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
+        let own = |slot: &Slot| {
+            self.scopes.iter().last().is_some_and(|scope| scope.relations.iter().any(|one| one.slots().contains(slot)))
+        };
+        if !read.is_empty() && !read.iter().any(own) {
+            return Err(unsupported("an aggregate over an outer query's rows", "Move it to that query.").into());
+        }
+        let (result, of) = (self.allocate(1), aggregate.result);
+        let (name, distinct) = (call.name.name.clone(), call.distinct);
+        let scope = self.scope();
+        scope.aggregates.push(AggregateCall { name, aggregate, arguments, distinct, sort, filter, result });
+        scope.clause = None;
+        let result = Typed::new(Expr::Slot(result), of);
+        if call.is_within_group { self.pick(call, result) } else { Ok(result) }
+    }
+
+    fn aggregated_values(&mut self, call: &Call) -> Result<(Aggregate, Vec<Expr>, Vec<SortKey>)> {
         // A row is never NULL, so counting distinct rows is `count(*)` with the fields as its keys.
         let (written, row) = match &call.arguments[..] {
             [Written::Row(fields)] if call.name.name == "count" && call.order_by.is_empty() => (&[][..], &fields[..]),
@@ -50,72 +69,7 @@ impl Compiler<'_> {
         if call.distinct {
             aggregate.arguments.iter().try_for_each(|&of| require_order(of))?;
         }
-        let filter = self.condition(call.filter.as_ref(), "FILTER")?;
-        let read: Vec<_> =
-            self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
-        let own = |slot: &Slot| {
-            self.scopes.iter().last().is_some_and(|scope| scope.relations.iter().any(|one| one.slots().contains(slot)))
-        };
-        if !read.is_empty() && !read.iter().any(own) {
-            return Err(unsupported("an aggregate over an outer query's rows", "Move it to that query.").into());
-        }
-        let (result, of) = (self.allocate(1), aggregate.result);
-        let (name, distinct) = (call.name.name.clone(), call.distinct);
-        let scope = self.scope();
-        scope.aggregates.push(AggregateCall { name, aggregate, arguments, distinct, sort, filter, result });
-        scope.clause = None;
-        Ok(Typed::new(Expr::Slot(result), of))
-    }
-
-    pub fn group_keys(&mut self, written: &[Written], outputs: &[Output]) -> Result<Vec<(Expr, Slot)>> {
-        self.scope().clause = Some("GROUP BY");
-        let mut keys = Vec::new();
-        for key in written {
-            let is_own = |path: ColumnPath| path.level + 1 == self.scopes.len();
-            let is_column = matches!(key, Written::Name(name) if self.find_column(name)?.is_some_and(is_own));
-            let output = if is_column { None } else { self.find_output(key, outputs, "GROUP BY")? };
-            let own_item = Item::Written(key.clone());
-            let item = output.map_or(&own_item, |index| &outputs[index].item);
-            let typed = self.item(item)?;
-            let typed = self.settle(typed, None)?;
-            require_order(typed.of)?;
-            let column =
-                typed.expr.as_slot().filter(|slot| self.scope().relations.iter().any(|one| one.slots().contains(slot)));
-            let slot = column.unwrap_or_else(|| self.allocate(1));
-            match item {
-                Item::Written(written) if column.is_none() => {
-                    self.scope().grouped_exprs.push((written.clone(), slot, typed.of))
-                }
-                _ => self.scope().grouped_columns.push(slot),
-            }
-            keys.push((typed.expr, slot));
-        }
-        // Grouping by a whole primary key fixes every other column of that table.
-        for relation in self.scope().relations.clone() {
-            let grouped = self.scope().grouped_columns.clone();
-            let is_grouped = |column: &usize| grouped.contains(&(relation.first + column));
-            if relation
-                .table
-                .as_ref()
-                .is_some_and(|table| table.primary_key().is_some_and(|(_, key)| key.iter().all(is_grouped)))
-            {
-                for slot in relation.slots().filter(|slot| !grouped.contains(slot)) {
-                    self.references.push(slot);
-                    self.scope().grouped_columns.push(slot);
-                    keys.push((Expr::Slot(slot), slot));
-                }
-            }
-        }
-        // A column of `USING` is fixed by those that it is made from.
-        for (slot, sides) in self.merged_columns.clone() {
-            let grouped = &mut self.scope().grouped_columns;
-            if !grouped.contains(&slot) && !sides.is_empty() && sides.iter().all(|side| grouped.contains(side)) {
-                grouped.push(slot);
-                self.references.push(slot);
-                keys.push((Expr::Slot(slot), slot));
-            }
-        }
-        Ok(keys)
+        Ok((aggregate, arguments, sort))
     }
 
     /// The `ORDER BY` inside a call. It adds to `arguments`, whose own `types` are given, the keys that are not among them.

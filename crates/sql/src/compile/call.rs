@@ -12,7 +12,7 @@ use crate::catalog::{self, signature};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Callee, Expr};
 use crate::syntax::parse_expression;
-use crate::syntax::tree::{Call, Expr as Written, Name};
+use crate::syntax::tree::{Call, Expr as Written, GROUPING, Name};
 use crate::system;
 
 /// What `SELECT version()` answers. Drivers read the number.
@@ -34,8 +34,13 @@ pub enum Resolved {
 
 impl Compiler<'_> {
     pub fn call(&mut self, call: &Call) -> Result<Typed> {
-        if call.named.is_empty() && is_builtin_schema(&call.name) && is_aggregate(&call.name.name) {
+        if call.is_within_group
+            || call.named.is_empty() && is_builtin_schema(&call.name) && is_aggregate(&call.name.name)
+        {
             return self.aggregate(call);
+        }
+        if call.name.qualifier.is_none() && call.name.name == GROUPING {
+            return self.grouping_bits(call);
         }
         if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("{} is not an aggregate function", call.name)).into());

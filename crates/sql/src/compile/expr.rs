@@ -98,8 +98,8 @@ impl Compiler<'_> {
         let (first_slot, first_reference, volatile_calls) =
             (self.allocate(0), self.references.len(), self.volatile_calls);
         // `EXISTS (SELECT * ...)` uses none of the columns that it names.
-        let is_plain =
-            !written.distinct && written.group_by.is_empty() && written.order_by.is_empty() && written.having.is_none();
+        let groups = !written.group_by.is_empty() || written.grouping_sets.is_some() || written.having.is_some();
+        let is_plain = !written.distinct && !groups && written.order_by.is_empty();
         let lists_all = written.from.is_some() && matches!(written.items[..], [tree::Item::All(None)]);
         let bare = (kind == SubqueryKind::Exists && is_plain && lists_all)
             .then(|| tree::Select { items: vec![], ..written.clone() });

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use tidemark_value::{CastContext, Type};
+use tidemark_value::{CastContext, Type, Value};
 
 use super::call::is_builtin_schema;
 use super::{Compiler, Typed};
 use crate::advisory::LockCall;
-use crate::catalog::signature;
+use crate::catalog::{Privilege, signature};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Intrinsic, Operation};
 use crate::syntax::request_id;
-use crate::syntax::tree::{Call, Expr as Written};
+use crate::syntax::tree::{Call, Expr as Written, LOCK_TABLE};
 
 impl Compiler<'_> {
     /// None if it is a call of some other function.
@@ -22,6 +22,7 @@ impl Compiler<'_> {
         let (operation, wanted, result): (_, &[Type], _) = match (call.name.name.as_str(), call.arguments.len()) {
             _ if !call.named.is_empty() => return Ok(None),
             (_, 1) if request_id::is_called_by(call) => return self.request_id(&call.arguments[0]).map(Some),
+            (LOCK_TABLE, 3) => return self.lock_table(&call.arguments).map(Some),
             ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
             ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
             ("exact_text", 1) if is_ours => return self.exact_text(&call.arguments[0]).map(Some),
@@ -106,6 +107,21 @@ impl Compiler<'_> {
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
         let intrinsic = Intrinsic { operation, sequence, arguments, is_for_identity: self.in_identity_default };
         Ok(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), result))
+    }
+
+    /// It is true once the session has the lock.
+    fn lock_table(&mut self, arguments: &[Written]) -> Result<Typed> {
+        let [Written::Name(name), Written::Number(mode), Written::Boolean(waits)] = arguments else {
+            unreachable!("only LOCK TABLE calls it")
+        };
+        self.catalog.require_format_12("this mode of LOCK TABLE")?;
+        let table = self.catalog.existing_table(name)?;
+        self.require(Privilege::Update, &table);
+        (self.unit.calls_advisory_locks, self.volatile_calls) = (true, self.volatile_calls + 1);
+        let operation = Operation::LockTable(LockCall::for_table(mode.parse().expect("it is from 1 to 8"), *waits));
+        let arguments = [Value::Int(table.oid_serial().into()), Value::text(&name.name)].map(Expr::Constant).into();
+        let intrinsic = Intrinsic { operation, sequence: None, arguments, is_for_identity: false };
+        Ok(Typed::boolean(Expr::Intrinsic(Box::new(intrinsic))))
     }
 
     /// It takes any type.

@@ -6,8 +6,8 @@
 //! One [`Compiler`] has a part in each module:
 //!
 //! - Names: `scope` for columns, `variable` for a function's variables, `with` for named queries.
-//! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate`, `window`, `sets` and `constants`.
-//! - Statements: `select` with `output`, `from`, `join` and `combination`; `write` with `arbiter` and `joined_write`.
+//! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate` with `ordered_set`, `window`, `sets` and `constants`.
+//! - Statements: `select` with `output`, `from`, `join`, `grouping` and `combination`; `write` with `arbiter`, `joined_write` and `merge`.
 //! - Functions: `routine`, and `step` for PL/pgSQL.
 //! - Whose rows a statement means: `reach`.
 //!
@@ -25,17 +25,21 @@ mod copies;
 mod expr;
 mod from;
 mod generated;
+mod grouping;
 mod implication;
 mod index;
 mod intrinsic;
 mod join;
 mod joined_write;
 mod locking;
+mod merge;
 mod operator;
+mod ordered_set;
 mod output;
 mod outside;
 mod planner;
 mod reach;
+mod refresh;
 mod routine;
 mod row;
 mod row_json;
@@ -76,7 +80,7 @@ pub use write::{
 
 use crate::catalog::{Catalog, Privilege, Table};
 use crate::error::{Error, Result, SqlError, fail, sqlstate, too_complex};
-use crate::plan::{Action, Data, Expr, Slot, Unit};
+use crate::plan::{Action, CreateFrom, Data, Expr, Slot, Unit};
 use crate::role::Requirement;
 use crate::run::{evaluate_constant, pay};
 use crate::sampling::Oracle;
@@ -171,6 +175,8 @@ struct Compiler<'run> {
     constant_refusal: Option<SqlError>,
     /// Those of the view whose query is being compiled.
     view_widths: Vec<(String, usize)>,
+    /// A materialized view whose name stands for its query, the next time that it is read.
+    refreshed_view: Option<String>,
     /// Set while the meaning of a stored text is being written down.
     bindings: Option<Vec<Binding>>,
 }
@@ -210,7 +216,7 @@ pub fn compile_statement<'run>(
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
     compiler.planning.oracle = oracle;
-    if let Statement::Data(_) | Statement::Explain(..) = statement {
+    if let Statement::Data(_) | Statement::Explain(..) | Statement::CreateFrom { .. } = statement {
         let mut types = declared.to_vec();
         types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
         compiler.request_id = crate::request_id_in(text);
@@ -243,6 +249,16 @@ pub fn compile_statement<'run>(
             compiler.unit.writes = true;
             (Action::Schema(schema), None)
         }
+        Statement::CreateFrom { table, query } => {
+            compiler.catalog.require_format_12("a table from a query")?;
+            let (query, columns) = compiler.statement(&query, &[])?;
+            compiler.unit.writes = true;
+            (Action::CreateFrom(Box::new(CreateFrom { table, columns: columns.unwrap_or_default(), query })), None)
+        }
+        Statement::Refresh { view, concurrently, with_data } => {
+            (Action::Refresh(Box::new(compiler.refresh(&view, concurrently, with_data)?)), None)
+        }
+        Statement::Lock(locks) => (Action::Lock(compiler.expr(&locks)?.expr), None),
         Statement::Role(statement) => {
             compiler.unit.writes = true;
             (Action::Role(statement), None)
@@ -309,6 +325,7 @@ impl<'run> Compiler<'run> {
             folding_cost: 0,
             constant_refusal: None,
             view_widths: vec![],
+            refreshed_view: None,
             bindings: None,
         }
     }
@@ -346,6 +363,7 @@ impl<'run> Compiler<'run> {
                 self.with_writes(queries, |compiler| compiler.data(main, hints))?
             }
             tree::Data::With(queries, write) => self.with(queries, |compiler| compiler.data(write, hints))?.0,
+            tree::Data::Merge(merge) => (Data::Merge(Box::new(self.merge(merge)?)), None),
             write => self.write(write)?,
         };
         if let Some(first_slot) = first_slot {
@@ -353,6 +371,7 @@ impl<'run> Compiler<'run> {
             let (memos, reaches) = match &mut plan {
                 Data::Select(select) => (&mut select.memos, &mut select.reaches),
                 Data::Write(write) => (&mut write.memos, &mut write.reaches),
+                Data::Merge(merge) => (&mut merge.memos, &mut merge.reaches),
                 Data::With(statement) => (&mut statement.memos, &mut statement.reaches),
                 Data::Refused(..) => unreachable!("only a finished statement is refused"),
             };
@@ -376,7 +395,7 @@ impl<'run> Compiler<'run> {
             tree::Data::Insert(insert) => self.insert(insert)?,
             tree::Data::Update(update) => self.update(update)?,
             tree::Data::Delete(delete) => self.delete(delete)?,
-            tree::Data::Select(_) | tree::Data::With(..) => unreachable!("compiled above"),
+            tree::Data::Select(_) | tree::Data::Merge(_) | tree::Data::With(..) => unreachable!("compiled above"),
         };
         self.outlines.finish_write(&write, mark);
         // `currval` must see the draws of the rows so far, and none of a later row.

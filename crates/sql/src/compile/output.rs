@@ -19,7 +19,7 @@ pub struct Output {
     pub item: Item,
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Item {
     Written(Written),
     Column(ColumnPath),
@@ -176,6 +176,7 @@ fn fallback_name(written: &Written) -> Option<String> {
 fn firm_name(written: &Written) -> Option<String> {
     match written {
         Written::Name(name) => Some(name.name.clone()),
+        Written::Call(call) if call.name.name == tree::GROUPING => Some("grouping".to_owned()),
         Written::Call(call) | Written::Window(call, _) => Some(call.name.name.clone()),
         Written::Field(_, field) => Some(field.clone()),
         Written::Cast(inner, _) | Written::Case { otherwise: Some(inner), .. } => firm_name(inner),

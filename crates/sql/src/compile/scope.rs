@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidemark_base::TableId;
 use tidemark_value::{Modifier, Type};
 
+use super::grouping::GroupKeys;
 use super::sets::{Sets, is_field};
 use super::window::WindowScope;
 use super::{Binding, Compiler, Typed};
@@ -30,6 +31,7 @@ pub struct Scope {
     /// The columns that may be used outside aggregates, and the other expressions that are grouped by.
     pub grouped_columns: Vec<Slot>,
     pub grouped_exprs: Vec<(tree::Expr, Slot, Type)>,
+    pub grouping: GroupKeys,
     /// A column that was used outside both. That is an error if the query turns out to aggregate.
     pub ungrouped: Option<String>,
     pub windows: WindowScope,
@@ -70,6 +72,7 @@ impl Scope {
             aggregates: vec![],
             grouped_columns: vec![],
             grouped_exprs: vec![],
+            grouping: GroupKeys::default(),
             ungrouped: None,
             windows: WindowScope::default(),
             sets: Sets::default(),
@@ -231,6 +234,7 @@ impl Compiler<'_> {
         if scope.clause.is_none() && !scope.grouped_columns.contains(&slot) {
             scope.ungrouped.get_or_insert_with(|| format!("{}.{}", relation.name, column.name));
         }
+        let slot = if scope.clause.is_none() { scope.grouping.slot_of_column(slot) } else { slot };
         let typed = Typed { expr: Expr::Slot(slot), of: column.of, modifier: column.modifier };
         let stored = relation.stored(path.column);
         // `_version` moves when its table gains a column.

@@ -82,10 +82,7 @@ impl Compiler<'_> {
     fn clauses(&mut self, written: &tree::Select, hints: &[Type], outside: &Outside) -> Result<(Select, Vec<Column>)> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
         let (first_mark, volatile_calls) = (self.outlines.mark(), self.volatile_calls);
-        let mut count = |clause: &Option<Written>, name| {
-            clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
-        };
-        let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
+        let (limit, offset) = (self.row_count(&written.limit, "LIMIT")?, self.row_count(&written.offset, "OFFSET")?);
         let first_slot = self.allocate(0);
         let sources = self.sources(written.from.as_ref(), written.locking.as_ref())?;
 
@@ -96,7 +93,7 @@ impl Compiler<'_> {
         let spread = if outside.spreads_rows { self.spread_rows(&written.items)? } else { None };
         let listed = self.expand(spread.as_ref().unwrap_or(&written.items))?;
         self.scope().sets.are_allowed = true;
-        let keys = self.group_keys(&written.group_by, &listed)?;
+        let (keys, grouping_sets) = self.group_keys(written, &listed)?;
         let key_sets = self.scope().sets.take();
         self.scope().clause = None;
         let ((exprs, columns), refusal) = self.with_own_constants(|compiler| compiler.outputs(&listed, hints))?;
@@ -133,7 +130,14 @@ impl Compiler<'_> {
             self.pass_keys_up(&relations, &mut outputs.exprs);
         }
         let mut select = Select {
-            grouping: groups.then_some(Grouping { keys, sets: key_sets, aggregates, having, ends: vec![] }),
+            grouping: groups.then_some(Grouping {
+                keys,
+                grouping_sets,
+                sets: key_sets,
+                aggregates,
+                having,
+                ends: vec![],
+            }),
             expansion,
             for_update: written.locking.is_some(),
             locks,
@@ -157,6 +161,10 @@ impl Compiler<'_> {
         move_having(&mut select);
         self.flatten(&mut select)?;
         Ok((select, columns))
+    }
+
+    fn row_count(&mut self, written: &Option<Written>, clause: &str) -> Result<Option<Expr>> {
+        written.as_ref().map(|count| self.expr_as(count, Type::Int8, clause)).transpose()
     }
 
     /// Adds to `outputs` the keys that are not there yet.

@@ -28,8 +28,9 @@ pub fn compile_view(view: &View, access: &mut dyn Access) -> Result<View> {
     }
     let (uses, mut widths) = (compiler.catalog.objects_read(), Vec::new());
     for name in &uses {
-        widths.extend(compiler.catalog.table(name)?.map(|table| (name.clone(), table.columns.len())));
-        widths.extend(compiler.catalog.view(name)?.map(|view| (name.clone(), view.columns.len())));
+        let of_view = compiler.catalog.view(name)?.map(|view| view.columns.len());
+        let width = compiler.catalog.table(name)?.map(|table| table.columns.len()).or(of_view);
+        widths.extend(width.map(|width| (name.clone(), width)));
     }
     Ok(View { columns, uses, widths, ..view.clone() })
 }
@@ -38,7 +39,8 @@ impl Compiler<'_> {
     /// The rows of a view or a sequence, if `name` means one.
     pub fn view_or_sequence(&mut self, name: &Name, from: &From) -> Result<Option<(Source, Relation)>> {
         for candidate in self.catalog.candidates(name) {
-            if self.catalog.table(&candidate)?.is_some() {
+            let is_refreshed = self.refreshed_view.take_if(|name| *name == candidate).is_some();
+            if !is_refreshed && self.catalog.table(&candidate)?.is_some() {
                 break;
             }
             let schema = from.alias.is_none().then(|| split_name(&candidate).0.to_owned());

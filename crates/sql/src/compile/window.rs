@@ -125,7 +125,7 @@ impl Compiler<'_> {
     /// Fails for a window function that is called without a window.
     pub fn require_no_window(&mut self, call: &Call) -> Result {
         let name = &call.name.name;
-        if NAMES.contains(&name.as_str()) && self.catalog.functions(name)?.is_empty() {
+        if NAMES.contains(&name.as_str()) && !call.is_within_group && self.catalog.functions(name)?.is_empty() {
             let message = format!("window function {name} requires an OVER clause");
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into());
         }

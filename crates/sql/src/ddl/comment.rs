@@ -12,6 +12,7 @@ pub fn set(subject: &CommentSubject, text: Option<&str>, catalog: &mut Catalog) 
             let schema = catalog.existing_schema(name)?;
             return Ok(catalog.put_schema(Namespace { comment, ..schema })?);
         }
+        CommentSubject::Extension(name) => return super::extension::require_comment(name, text, catalog),
         CommentSubject::Function(name, types) => {
             let signature = grant::existing_function(name, types.as_deref(), catalog)?;
             return catalog.change_function(&signature, |function| function.comment.clone_from(&comment));

@@ -215,7 +215,11 @@ impl Dependent {
             Self::Text(holder @ Holder::Generation { .. }) => {
                 Err(unsupported(format!("CASCADE to the generated {holder}"), "Drop that column first.").into())
             }
-            Self::Text(Holder::View(name)) => Ok(catalog.remove_view(name)?),
+            Self::Text(Holder::View(name)) => {
+                catalog.remove_view(name)?;
+                let Some(rows) = catalog.table(name)? else { return Ok(()) };
+                Removal { tables: vec![rows], ..Removal::default() }.carry_out(true, catalog, &mut vec![])
+            }
             Self::ForeignKey { table, name } => foreign_key::remove(table, name, catalog),
             Self::Function(_) | Self::Text(Holder::Argument(..)) => Ok(()),
         }

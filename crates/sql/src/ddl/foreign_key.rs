@@ -20,6 +20,7 @@ pub fn add(
     catalog: &mut Catalog,
 ) -> Result<String> {
     let (child, parent) = (catalog.named_table(child)?, catalog.existing_table(&written.parent)?);
+    parent.require_plain()?;
     let (columns, parent_columns) = (columns(&child, &written.columns)?, parent_columns(&parent, written)?);
     if columns.len() != parent_columns.len() {
         let message = "number of referencing and referenced columns for foreign key disagree";

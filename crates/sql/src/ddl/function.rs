@@ -51,6 +51,7 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         grants: Grants::default(),
         is_revoked_from_public: false,
         is_immutable: written.is_immutable && catalog.access.format() >= Format::TWELVE,
+        extension: None,
     };
 
     // Every stored text compiles, so none calls a name that is new. That spares a large schema most searches.
@@ -62,6 +63,7 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         None => functions.push(function.clone()),
         Some(old) if written.or_replace => {
             check_replacement(old, &function)?;
+            super::extension::require_no_part(&old.signature(), catalog)?;
             if old.behaviour() != function.behaviour() || old.search_path != function.search_path {
                 require_in_no_index(old, &callers)?;
             }

@@ -101,6 +101,7 @@ pub fn alter_function(
     catalog: &mut Catalog,
 ) -> Result<Tag> {
     let signature = existing_function(name, types, catalog)?;
+    super::extension::require_no_part(&signature, catalog)?;
     catalog.change_function(&signature, |function| {
         function.is_definer = change.is_definer.unwrap_or(function.is_definer);
         function.search_path = change.search_path.clone().unwrap_or(function.search_path.take());
@@ -159,11 +160,11 @@ fn serial_of(name: &str, grant: &Grant, founder: &str, catalog: &mut Catalog) ->
 }
 
 fn change_relation(name: &str, change: impl Fn(&mut Grants), catalog: &mut Catalog) -> Result {
-    if let Some(mut view) = catalog.view(name)? {
+    if catalog.table(name)?.is_some() {
+        catalog.change_table(name, |table| change(&mut table.grants))
+    } else if let Some(mut view) = catalog.view(name)? {
         change(&mut view.grants);
         Ok(catalog.put_view(view)?)
-    } else if catalog.table(name)?.is_some() {
-        catalog.change_table(name, |table| change(&mut table.grants))
     } else {
         Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{name}\" is an index")).into())
     }

@@ -7,6 +7,8 @@ mod alter;
 mod column;
 mod comment;
 mod dependents;
+mod derived;
+pub mod extension;
 mod foreign_key;
 mod function;
 mod generated;
@@ -30,6 +32,7 @@ use tidemark_value::{Context, SqlState, Value};
 
 pub use self::column::widens;
 use self::dependents::Removal;
+pub use self::derived::create_derived;
 pub use self::function::is_builtin;
 pub use self::index::add as add_index;
 pub use self::ownership::{id_sequence, require_forward};
@@ -38,7 +41,7 @@ use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::setting::{LOGIN_TIME_ZONE, RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
-use crate::syntax::tree::Name;
+use crate::syntax::tree::{Name, TypeName};
 use crate::{Engine, Notice, Severity, Tag, Validation};
 pub use ownership::LOCAL_SITE;
 pub use ownership::{id_as_number, is_string};
@@ -54,12 +57,7 @@ pub struct Statement<'run> {
 
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
     let mut run = |access: &mut dyn Access| {
-        let catalog = &mut Catalog::new(access);
-        catalog.is_restoring = changed(statement.context.session.settings.as_deref(), RESTORING) == Some("on");
-        catalog.login_time_zone =
-            changed(statement.context.session.settings.as_deref(), LOGIN_TIME_ZONE).map(Into::into);
-        catalog.scope = crate::scope::of_session(statement.context.session.settings.as_deref());
-        catalog.statement_seed = statement.context.seed();
+        let catalog = &mut statement.catalog(access);
         if written.may_skip_what_is_missing() {
             catalog.require_newest()?;
         }
@@ -75,7 +73,7 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
     match written {
         Schema::CreateTable(written) => {
             if let Some(name) = free_name(&written.name, written.if_not_exists, statement, catalog)? {
-                table::create(name.clone(), written, statement, catalog)?;
+                table::create(name.clone(), vec![], written, statement, catalog)?;
                 texts::require_lasting_in_table(&name, None, catalog)?;
             }
             Ok(Tag::CreateTable)
@@ -84,7 +82,10 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
             drop_relations(*kind, names, *if_exists, *cascade, statement, catalog)
         }
         Schema::AlterTable { name, if_exists, alterations } => {
-            if let Some(name) = existing(RelationKind::Table, name, *if_exists, statement, catalog)? {
+            // A restore sets options of the table under a materialized view.
+            let is_view = catalog.is_restoring && find_relation(RelationKind::MaterializedView, name, catalog)?.is_ok();
+            let kind = if is_view { RelationKind::MaterializedView } else { RelationKind::Table };
+            if let Some(name) = existing(kind, name, *if_exists, statement, catalog)? {
                 alter::alter(&name, alterations, statement, catalog)?;
             }
             Ok(Tag::AlterTable)
@@ -123,6 +124,14 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         Schema::AlterFunction { name, types, change } => grant::alter_function(name, types.as_deref(), change, catalog),
         Schema::ChangeOwner { object, owner, tag } => owner::change(object, owner, statement, catalog).map(|()| *tag),
         Schema::CreateView(written) => view::create(written, catalog).map(|()| Tag::CreateView),
+        Schema::CreateMaterializedView(query, table) => derived::create_materialized(query, table, statement, catalog),
+        Schema::CreateExtension { name, schema, version, if_not_exists } => {
+            let (schema, version) = (schema.as_deref(), version.as_deref());
+            extension::create(name, schema, version, *if_not_exists, statement, catalog).map(|()| Tag::CreateExtension)
+        }
+        Schema::DropExtensions { names, if_exists, cascade } => {
+            extension::drop(names, *if_exists, *cascade, statement, catalog).map(|()| Tag::DropExtension)
+        }
         Schema::CreateNamespace { name, owner, if_not_exists } => {
             namespace::create(name, owner, *if_not_exists, statement, catalog).map(|()| Tag::CreateSchema)
         }
@@ -138,20 +147,33 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
             function::create(written, statement.checks_function_bodies(), catalog).map(|()| Tag::CreateFunction)
         }
         Schema::DropFunctions { functions, if_exists, cascade } => {
-            let mut removal = Removal::default();
-            for (name, types) in functions {
-                match function::find(name, types.as_deref(), catalog)? {
-                    Some(function) => removal.functions.push(function),
-                    None => excuse(
-                        *if_exists,
-                        fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name)),
-                        statement.notices,
-                    )?,
-                }
-            }
-            removal.carry_out(*cascade, catalog, statement.notices).map(|()| Tag::DropFunction)
+            drop_functions(functions, *if_exists, *cascade, statement, catalog)
         }
     }
+}
+
+fn drop_functions(
+    functions: &[(Name, Option<Vec<TypeName>>)],
+    if_exists: bool,
+    cascade: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<Tag> {
+    let mut removal = Removal::default();
+    for (name, types) in functions {
+        match function::find(name, types.as_deref(), catalog)? {
+            Some(function) => {
+                extension::require_no_part(&function, catalog)?;
+                removal.functions.push(function)
+            }
+            None => excuse(
+                if_exists,
+                fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name)),
+                statement.notices,
+            )?,
+        }
+    }
+    removal.carry_out(cascade, catalog, statement.notices).map(|()| Tag::DropFunction)
 }
 
 fn set_text_key_rule(
@@ -179,6 +201,15 @@ fn in_use(table: &Table, verb: &str) -> SqlError {
 }
 
 impl Statement<'_> {
+    pub fn catalog<'access>(&self, access: &'access mut dyn Access) -> Catalog<'access> {
+        let mut catalog = Catalog::new(access);
+        catalog.is_restoring = changed(self.context.session.settings.as_deref(), RESTORING) == Some("on");
+        catalog.login_time_zone = changed(self.context.session.settings.as_deref(), LOGIN_TIME_ZONE).map(Into::into);
+        catalog.scope = crate::scope::of_session(self.context.session.settings.as_deref());
+        catalog.statement_seed = self.context.seed();
+        catalog
+    }
+
     /// Runs a statement on rows, under the session's search path. No scope narrows it.
     fn query(&mut self, text: &str, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
         let settings = self.context.session.settings.clone();
@@ -274,6 +305,7 @@ fn drop_relations(
         RelationKind::Table => Tag::DropTable,
         RelationKind::Index => Tag::DropIndex,
         RelationKind::View => Tag::DropView,
+        RelationKind::MaterializedView => Tag::DropMaterializedView,
         RelationKind::Sequence => Tag::DropSequence,
     })
 }
@@ -290,6 +322,7 @@ fn rename(
         RelationKind::Table => Tag::AlterTable,
         RelationKind::Index => Tag::AlterIndex,
         RelationKind::View => Tag::AlterView,
+        RelationKind::MaterializedView => Tag::AlterMaterializedView,
         RelationKind::Sequence => Tag::AlterSequence,
     };
     // As in PostgreSQL, ALTER TABLE and ALTER INDEX rename any kind of relation.
@@ -329,7 +362,7 @@ fn rename(
 }
 
 /// The catalog's name for a new relation. None if it is taken, and that is excused.
-fn free_name(
+pub fn free_name(
     name: &Name,
     if_not_exists: bool,
     statement: &mut Statement,
@@ -368,10 +401,12 @@ fn find_relation(kind: RelationKind, name: &Name, catalog: &mut Catalog) -> Resu
     }
     let found = catalog.locate(name)?;
     let other = found.as_deref().unwrap_or_default();
+    let is_materialized = catalog.table(other)?.map(|table| table.is_populated.is_some());
     let (word, is_of_kind) = match kind {
-        RelationKind::Table => ("table", catalog.table(other)?.is_some()),
+        RelationKind::Table => ("table", is_materialized == Some(false)),
+        RelationKind::MaterializedView => ("materialized view", is_materialized == Some(true)),
         RelationKind::Index => ("index", catalog.indexed_table(other)?.is_some()),
-        RelationKind::View => ("view", catalog.view(other)?.is_some()),
+        RelationKind::View => ("view", is_materialized.is_none() && catalog.view(other)?.is_some()),
         RelationKind::Sequence => ("sequence", catalog.sequence(other)?.is_some()),
     };
     Ok(match found {

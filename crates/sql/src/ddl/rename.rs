@@ -26,11 +26,11 @@ pub fn relation(old: &str, new: &str, catalog: &mut Catalog) -> Result {
     let (mut watch, mut companions) = (Watch::of_names(&[old, new], catalog)?, vec![]);
     if catalog.table(old)?.is_some() {
         companions = table(old, new, catalog)?;
-    } else if let Some(view) = catalog.view(old)? {
+    }
+    if let Some(view) = catalog.view(old)? {
         catalog.remove_view(old)?;
         catalog.put_view(View { name: new.to_owned(), ..view })?;
-    } else {
-        let mut sequence = catalog.sequence(old)?.expect("a relation that is nothing else is a sequence");
+    } else if let Some(mut sequence) = catalog.sequence(old)? {
         catalog.remove_sequence(old)?;
         new.clone_into(&mut sequence.name);
         catalog.put_sequence(sequence)?;

@@ -81,6 +81,7 @@ pub fn truncate(
             tables.push(child);
         }
         old.require_restored()?;
+        old.require_plain()?;
         statement.require_no_cursor(&old, "truncate", catalog)?;
         require_no_deferred_checks(&name, catalog.access)?;
         let mut new = Table { rows_since: Some(statement.context.now.0), ..(*old).clone() };

@@ -10,17 +10,33 @@ use super::{Statement, foreign_key, generated, index, index_form, made_up_name, 
 use crate::catalog::{Catalog, Check, SYSTEM_COLUMNS, Table, TableColumn, VERSION, own_name, resolve_type};
 use crate::compile::{Setting, check_table};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
+use crate::syntax::COLUMNS_MAX;
 use crate::syntax::schema_tree::{ColumnDefinition, CreateTable};
 
 pub const KEY_COLUMNS_MAX: usize = 32;
 
-pub fn create(name: String, written: &CreateTable, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+/// `derived` are the columns that come from a query, if it has no `written` ones.
+pub fn create(
+    name: String,
+    derived: Vec<TableColumn>,
+    written: &CreateTable,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
     let search_path = written.options.search_path.clone();
     let mut table = Table::new(name.clone(), catalog.new_table_id(&name)?, search_path);
     for written in &written.columns {
         add_column(&mut table, written, catalog)?;
     }
-    for at in (0..table.columns.len()).filter(|&at| written.columns[at].generator.is_none()) {
+    if derived.len() > COLUMNS_MAX {
+        return Err(fail(sqlstate::TOO_MANY_COLUMNS, format!("tables can have at most {COLUMNS_MAX} columns")).into());
+    }
+    for column in derived {
+        require_new_name(&table, &column.name, catalog)?;
+        check_column_type(&column.name, column.of)?;
+        table.columns.push(column);
+    }
+    for at in (0..written.columns.len()).filter(|&at| written.columns[at].generator.is_none()) {
         let Some(source) = &table.columns[at].default else { continue };
         table.columns[at].default = Some(texts::pin_new(source, &Setting::Value, &table, catalog)?);
     }
@@ -75,11 +91,7 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
 
 /// Appends a column to the definition, and makes its sequence if it has one.
 pub fn add_column(table: &mut Table, written: &ColumnDefinition, catalog: &mut Catalog) -> Result {
-    check_column_name(&written.name, catalog)?;
-    if table.column(&written.name).is_some() {
-        let message = format!("column \"{}\" specified more than once", written.name);
-        return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
-    }
+    require_new_name(table, &written.name, catalog)?;
     let (of, modifier) = resolve_type(&written.type_name)?;
     check_column_type(&written.name, of)?;
     let (not_null, default) = (written.not_null, written.default.clone().filter(|source| !is_null(source)));
@@ -88,6 +100,12 @@ pub fn add_column(table: &mut Table, written: &ColumnDefinition, catalog: &mut C
         Some(generator) => sequence::attach(table, table.columns.len() - 1, generator, catalog),
         None => Ok(()),
     }
+}
+
+fn require_new_name(table: &Table, column: &str, catalog: &Catalog) -> Checked<()> {
+    check_column_name(column, catalog)?;
+    let repeated = || fail(sqlstate::DUPLICATE_COLUMN, format!("column \"{column}\" specified more than once"));
+    table.column(column).map_or(Ok(()), |_| Err(repeated()))
 }
 
 /// `DEFAULT NULL` is no default.

@@ -15,7 +15,8 @@ const AFTER: &str = "tidemark.after";
 
 pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
     let name = catalog.new_name(&written.name)?;
-    let old = catalog.view(&name)?.filter(|_| written.or_replace);
+    let may_replace = written.or_replace && catalog.table(&name)?.is_none();
+    let old = catalog.view(&name)?.filter(|_| may_replace);
     if old.is_none() && catalog.is_taken(&name)? {
         return Err(match written.or_replace {
             true => fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view")),
@@ -27,9 +28,37 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
         Some(old) => old.serial,
         None => catalog.new_table_id(&name)?.serial,
     };
+    let view = compile(written, name, serial, old.as_ref(), catalog)?;
+    if old.as_ref().is_some_and(|old| !view.columns.starts_with(&old.columns)) {
+        let message = "cannot drop, rename or change the type of a view's columns";
+        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
+    }
+    let name = view.name.clone();
+    let users = if old.is_some() { Watch::of_views(&name, catalog)? } else { Watch(vec![]) };
+    catalog.put_view(view)?;
+    users.require_unchanged("replacing a view in a way", catalog)?;
+    // The views that read it now use what it uses.
+    for user in catalog.views()?.into_iter().filter(|user| user.uses.contains(&name)) {
+        let uses = compile_view(&user, catalog.access)?.uses;
+        catalog.put_view(View { uses, ..user })?;
+    }
+    if old.is_some() {
+        super::grant::note_write_grants(catalog)?;
+    }
+    Ok(())
+}
+
+/// It takes its comment and its grants from the `old` one.
+pub fn compile(
+    written: &CreateView,
+    name: String,
+    serial: u32,
+    old: Option<&View>,
+    catalog: &mut Catalog,
+) -> Result<View> {
     let (source, search_path) = (written.source.clone(), None);
-    let comment = old.as_ref().and_then(|old| old.comment.clone());
-    let grants = old.as_ref().map(|old| old.grants.clone()).unwrap_or_default();
+    let comment = old.and_then(|old| old.comment.clone());
+    let grants = old.map(|old| old.grants.clone()).unwrap_or_default();
     let widths = written_widths(written, catalog)?;
     let mut blank = View { name, serial, columns: vec![], source, search_path, uses: vec![], widths, comment, grants };
     let (setting, path) = (Setting::Query(blank.clone().into()), crate::catalog::search_path(catalog.access));
@@ -55,23 +84,7 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
             return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
         }
     }
-    if old.as_ref().is_some_and(|old| !view.columns.starts_with(&old.columns)) {
-        let message = "cannot drop, rename or change the type of a view's columns";
-        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
-    }
-    let name = view.name.clone();
-    let users = if old.is_some() { Watch::of_views(&name, catalog)? } else { Watch(vec![]) };
-    catalog.put_view(view)?;
-    users.require_unchanged("replacing a view in a way", catalog)?;
-    // The views that read it now use what it uses.
-    for user in catalog.views()?.into_iter().filter(|user| user.uses.contains(&name)) {
-        let uses = compile_view(&user, catalog.access)?.uses;
-        catalog.put_view(View { uses, ..user })?;
-    }
-    if old.is_some() {
-        super::grant::note_write_grants(catalog)?;
-    }
-    Ok(())
+    Ok(view)
 }
 
 /// As in [`View::widths`]. The statement counts only the columns that can be seen, since a restore brings back no dropped ones.

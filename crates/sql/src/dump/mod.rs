@@ -2,7 +2,7 @@
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
-//! - `schema`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
+//! - `schema`, `extension`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
 //!   Those of one kind are in an order in which they can be run.
 //! - `column`, `key`: the columns of a table's rows, internal ones last, and those that they are stored by, in order and quoted.
 //! - `home`: a table's home site.
@@ -241,11 +241,17 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         grants.push((format!("SEQUENCE {name}"), sequence.grants));
         comments.push((format!("SEQUENCE {name}"), sequence.comment));
     }
-    for function in catalog.all_functions()? {
+    let functions = catalog.all_functions()?;
+    for extension in &crate::ddl::extension::EXTENSIONS {
+        extension.statement(&functions).into_iter().for_each(|text| add("extension", extension.name, text));
+    }
+    for function in functions {
         let head = function_head(&function);
         let language = if function.language == Language::Sql { "sql" } else { "plpgsql" };
         let body = literal(&function.body);
-        add("function", &function.name, format!("CREATE OR REPLACE {head} LANGUAGE {language} AS {body}"));
+        if function.extension.is_none() {
+            add("function", &function.name, format!("CREATE OR REPLACE {head} LANGUAGE {language} AS {body}"));
+        }
         let signature = crate::catalog::signature(&shown_name(&function.name), &function.input_types());
         if function.is_revoked_from_public {
             add("grant", &signature, format!("REVOKE EXECUTE ON FUNCTION {signature} FROM PUBLIC"));
@@ -257,20 +263,10 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     // A view uses all that the views which it reads use, and those views too.
     views.sort_by_key(|view| view.uses.len());
     for view in views {
-        let (name, columns) =
-            (written_name(&view.name), Vec::from_iter(view.columns.iter().map(|it| quoted(&it.name))));
-        let (with, setting) = (
-            view_widths(&view, &mut catalog)?,
-            view.search_path
-                .map_or(String::new(), |path| format!("SET LOCAL search_path = {}; ", search_path_list(&path))),
-        );
-        add(
-            "view",
-            &view.name,
-            format!("{setting}CREATE VIEW {name} ({}){with} AS {}", columns.join(", "), view.source),
-        );
+        let (name, (kind, statement)) = (written_name(&view.name), create_view(&view, &mut catalog)?);
+        add("view", &view.name, statement);
         grants.push((format!("TABLE {name}"), view.grants));
-        comments.push((format!("VIEW {name}"), view.comment));
+        comments.push((format!("{kind} {name}"), view.comment));
     }
     for (role, value) in catalog.text_key_rules()? {
         let role = if role.is_empty() { "ALL".to_owned() } else { quoted(&role) };
@@ -346,6 +342,19 @@ pub(crate) fn column_default(source: &str) -> String {
 fn search_path_list(path: &str) -> String {
     let schemas = identifiers(path, ',').filter(|schemas| !schemas.is_empty()).unwrap_or_else(|| vec![String::new()]);
     Vec::from_iter(schemas.iter().map(|name| if name.is_empty() { literal(name) } else { quoted(name) })).join(", ")
+}
+
+/// Its kind, and its statement. A materialized one's rows come back as a table's, which that statement then takes over.
+fn create_view(view: &View, catalog: &mut Catalog) -> Result<(&'static str, String)> {
+    let (kind, data) = match catalog.table(&view.name)?.and_then(|table| table.is_populated) {
+        None => ("VIEW", ""),
+        Some(is_populated) => ("MATERIALIZED VIEW", if is_populated { "\nWITH DATA" } else { "\nWITH NO DATA" }),
+    };
+    let columns = Vec::from_iter(view.columns.iter().map(|it| quoted(&it.name))).join(", ");
+    let columns = if columns.is_empty() { columns } else { format!(" ({columns})") };
+    let setting = view.search_path.as_ref().map(|path| format!("SET LOCAL search_path = {}; ", search_path_list(path)));
+    let (setting, name, with) = (setting.unwrap_or_default(), written_name(&view.name), view_widths(view, catalog)?);
+    Ok((kind, format!("{setting}CREATE {kind} {name}{columns}{with} AS {}{data}", view.source)))
 }
 
 /// The clause that hides from a view the columns that were added after it was made. They could change what its text means.

@@ -118,12 +118,16 @@ pub enum Operation {
     FeedCursor,
     /// The arguments give its key.
     Lock(crate::advisory::LockCall),
+    /// The arguments give the table's serial and its name.
+    LockTable(crate::advisory::LockCall),
     /// The argument gives the process id.
     Signal {
         terminates: bool,
     },
     BlockingProcesses,
     ResetStatistics,
+    /// The first argument has a group's values.
+    Pick(tidemark_value::OrderedSet),
 }
 
 impl Operation {
@@ -133,7 +137,7 @@ impl Operation {
 
     /// The local site counts, because a default that uses it cannot be computed once for all rows.
     pub fn is_volatile(self) -> bool {
-        self != Self::SerialSequence
+        !matches!(self, Self::SerialSequence | Self::Pick(_))
     }
 }
 

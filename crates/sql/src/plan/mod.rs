@@ -4,6 +4,7 @@
 //! the columns of each row being looked at. So a correlated subquery or a statement in a function needs no binding,
 //! and running one allocates nothing for its inputs. A plan is immutable, and shared between threads.
 
+mod derived;
 mod expr;
 mod formulas;
 mod query;
@@ -20,11 +21,13 @@ use std::sync::Arc;
 
 use tidemark_value::ChangedSettings;
 
+pub use derived::{CreateFrom, Refresh};
 pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind, Use};
 pub use formulas::Formulas;
 pub use query::{
-    AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input, Kept,
-    LateOutputs, Locks, Needs, NumberUse, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
+    AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, GroupingSets, Hashing,
+    Input, Kept, LateOutputs, Locks, Needs, NumberUse, Probe, Recursion, Scan, Select, SetCall, SortKey, Source,
+    Stored,
 };
 pub use reach::{Hiding, KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
@@ -32,7 +35,7 @@ pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use table_uses::TableUses;
 pub use unplanned::{Joined, Part, Sources};
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
-pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
+pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Merge, MergeClause, Write, WriteKind};
 
 use crate::catalog::Dependency;
 use crate::error::{Checked, SqlError, unsupported};
@@ -88,6 +91,10 @@ pub enum Action {
     /// `EXPLAIN ANALYZE`, which runs it too.
     Analyze(Data),
     Schema(Schema),
+    CreateFrom(Box<CreateFrom>),
+    Refresh(Box<Refresh>),
+    /// `LOCK TABLE`.
+    Lock(Expr),
     Do(Vec<Step>),
     /// No names means all.
     SetConstraints(Vec<Name>, bool),
@@ -97,9 +104,11 @@ pub enum Action {
 }
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "there is one for each statement, and a box would cost each run a step")]
 pub enum Data {
     Select(Select),
     Write(Write),
+    Merge(Box<Merge>),
     With(Box<WithWrites>),
     /// One that PostgreSQL would fail to plan. It ends in this error, unless it comes upon another.
     Refused(Box<Data>, SqlError),
@@ -122,7 +131,7 @@ impl Data {
         match self {
             Self::Select(select) => select.keeps_snapshot,
             Self::Write(write) => write.keeps_snapshot,
-            Self::With(_) => true,
+            Self::Merge(_) | Self::With(_) => true,
             Self::Refused(..) => false,
         }
     }
@@ -132,6 +141,10 @@ impl Data {
         match self {
             Self::Select(select) => vec![select.outline],
             Self::Write(write) => vec![write.outline],
+            Self::Merge(merge) => {
+                let inserts = merge.writes().filter(|write| matches!(write.kind, WriteKind::Insert(_)));
+                inserts.map(|write| write.outline).chain([merge.outline]).collect()
+            }
             Self::With(all) => {
                 all.writes.iter().map(|it| &it.statement).chain([&all.main]).flat_map(Self::outlines).collect()
             }

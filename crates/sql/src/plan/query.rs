@@ -472,12 +472,23 @@ impl Bound {
 pub struct Grouping {
     /// Each with the slot that holds it once the groups are made.
     pub keys: Vec<(Expr, Slot)>,
+    /// If there are any, the first key is the number of a group's set.
+    pub grouping_sets: Option<GroupingSets>,
     /// Those in the keys, which are expanded before the rows are grouped.
     pub sets: Vec<Vec<SetCall>>,
     pub aggregates: Vec<AggregateCall>,
     pub having: Option<Expr>,
     /// If not empty, the first row in each of these directions is all that the aggregates need.
     pub ends: Vec<Direction>,
+}
+
+/// Each row is grouped once for each set.
+#[derive(Clone)]
+pub struct GroupingSets {
+    /// Meanwhile this slot has the set's number, from 1 on. Only the keys read it, so no key may be computed earlier.
+    pub current: Slot,
+    /// For each set, whether it has no keys, and so has a group even if there are no rows.
+    pub are_empty: Vec<bool>,
 }
 
 #[derive(Clone)]

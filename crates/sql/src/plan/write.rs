@@ -49,6 +49,33 @@ pub struct JoinedWrite {
     pub change: Option<Change>,
 }
 
+/// For each row of a join, the first clause that applies may write one row.
+#[derive(Clone)]
+pub struct Merge {
+    pub table: Arc<Table>,
+    /// Where the join puts the table's row. Its `_version` is NULL if there is none.
+    pub row: Slot,
+    pub inputs: Vec<Input>,
+    pub clauses: Vec<MergeClause>,
+    pub memos: Vec<Slot>,
+    pub outline: usize,
+    pub reaches: Vec<Reach>,
+}
+
+#[derive(Clone)]
+pub struct MergeClause {
+    pub is_for_matched: bool,
+    pub condition: Option<Expr>,
+    /// An insert of one row, or a [`JoinedWrite`] with no inputs of its own. None is `DO NOTHING`.
+    pub write: Option<Write>,
+}
+
+impl Merge {
+    pub fn writes(&self) -> impl Iterator<Item = &Write> {
+        self.clauses.iter().filter_map(|clause| clause.write.as_ref())
+    }
+}
+
 #[derive(Clone)]
 pub struct Insert {
     /// If there is one, `rows` is one row, made anew from each row that the query puts at this slot.

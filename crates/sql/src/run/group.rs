@@ -90,7 +90,22 @@ impl<'run> Machine<'run> {
             }
             Ok(())
         };
-        self.leading_rows(select, wanted, &mut |machine| machine.sets(&grouping.sets, &mut add))?;
+        let mut add_to_sets = |machine: &mut Self| {
+            let Some(sets) = &grouping.grouping_sets else { return add(machine) };
+            (1..=sets.are_empty.len() as i64).try_for_each(|number| {
+                machine.set(sets.current, number);
+                add(machine)
+            })
+        };
+        self.leading_rows(select, wanted, &mut |machine| machine.sets(&grouping.sets, &mut add_to_sets))?;
+        if let Some(sets) = grouping.grouping_sets.as_ref().filter(|_| places.is_empty()) {
+            for (number, _) in (1..).zip(&sets.are_empty).filter(|(_, is_empty)| **is_empty) {
+                let mut key = vec![Value::Null; width];
+                key[0] = Value::Int(number);
+                self.spend(8 * width)?;
+                self.finish(grouping, &mut key, &mut Vec::from_iter(start(grouping)), visit)?;
+            }
+        }
         self.finish_groups(grouping, places, &mut states, further, visit)
     }
 

@@ -30,10 +30,22 @@ impl<'run> Machine<'run> {
             Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
             Operation::ExactText => return self.made(tidemark_value::wire::exact_text(&values[0]).into()),
+            Operation::Pick(function) => {
+                let sorted = values[0].as_array().unwrap_or_default();
+                self.spend(sorted.len())?;
+                return self.made(function.pick(sorted, values.get(1))?);
+            }
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
             Operation::Lock(call) => {
                 let number = |index: usize| values.get(index).and_then(Value::as_int);
                 return self.lock(call.with_key((number(0).unwrap_or_default(), number(1))));
+            }
+            Operation::LockTable(call) => {
+                if self.lock(call.with_key((values[0].as_int().unwrap_or_default(), None)))? == Value::Bool(false) {
+                    let message = format!("could not obtain lock on relation \"{}\"", text(1));
+                    return Err(fail(sqlstate::LOCK_NOT_AVAILABLE, message).into());
+                }
+                return Ok(true.into());
             }
             Operation::Signal { terminates } => return self.signal(values[0].as_int().unwrap_or_default(), terminates),
             Operation::BlockingProcesses => return self.blocking_processes(values[0].as_int().unwrap_or_default()),
@@ -134,7 +146,8 @@ impl<'run> Machine<'run> {
         if matches!(call, LockCall::Take { .. }) && self.level == Group::Reader {
             return Err(Group::Writer.denied().into());
         }
-        if matches!(call, LockCall::Take { .. }) {
+        // The two rules keep other sites' transactions apart from those that lock a table.
+        if matches!(call, LockCall::Take { lock, .. } if lock.table_mode.is_none()) {
             crate::scope::require_keeper_of_locks(self.scope, self.access)?;
         }
         if self.rows_left == Some(0) {

@@ -10,6 +10,7 @@ use tidemark_value::Value;
 use super::expr::Values;
 use super::index_upkeep::footprint;
 use super::{ALL, Buffer, Held, Machine, Sink};
+use crate::catalog::Table;
 use crate::error::{Error, Result};
 use crate::plan::{Change, JoinedWrite, Write};
 
@@ -38,14 +39,7 @@ impl<'run> Machine<'run> {
             keys.push(key);
             rows.push(&mut joined.slots.iter().map(|&slot| machine.slot(slot).clone()).collect::<Values>())
         });
-        // What is held, and yet may not be read, is a report copy.
-        let is_held = |fragment| self.access.placement().holding(self.access.site(), fragment).is_some();
-        read.map_err(|error| match error {
-            Error::Stop(Stop::NotHeld(fragment)) if fragment.table == write.table.id && !is_held(fragment) => {
-                Stop::NotOwned(fragment).into()
-            }
-            other => other,
-        })?;
+        read.map_err(|error| self.blame_owner(&write.table, error))?;
         self.finish_postponed(write, postponed, sink)?;
         let matches: Vec<_> = keys.iter().zip(&rows.rows).collect();
         match &joined.change {
@@ -53,6 +47,18 @@ impl<'run> Machine<'run> {
             None => self.delete_matches(write, joined, &matches, sink)?,
         }
         Ok(seen.len() as u64)
+    }
+
+    /// A join that lacks rows of the `table` which it is to write could not have written them either.
+    pub fn blame_owner(&self, table: &Table, error: Error) -> Error {
+        // What is held, and yet may not be read, is a report copy.
+        let is_held = |fragment| self.access.placement().holding(self.access.site(), fragment).is_some();
+        match error {
+            Error::Stop(Stop::NotHeld(fragment)) if fragment.table == table.id && !is_held(fragment) => {
+                Stop::NotOwned(fragment).into()
+            }
+            other => other,
+        }
     }
 
     /// In the same steps as a plain `UPDATE`, for the same reasons.

@@ -10,7 +10,7 @@
 //! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join` with `hashed`, `combination`, `with`,
 //!   `generator`, `views` and `system` make the other rows.
 //! - Queries: `select` filters and limits them, `sorted` puts them in order, `group` aggregates them, `sorter` spills them, and `expansion` adds sets and `window` functions.
-//! - Writes: `write` and `joined_write`, with `constraints`, `references`, `row_identity` and `index_upkeep`.
+//! - Writes: `write`, `joined_write` and `merge`, with `constraints`, `references`, `row_identity` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
 //!   `counters` has a replay show the numbers that its client saw, and turns what is written back into differences.
@@ -22,6 +22,7 @@ mod combination;
 mod constraints;
 mod counters;
 mod cursor;
+mod derived;
 mod dumped_counter;
 mod expansion;
 mod explain;
@@ -38,6 +39,7 @@ mod join;
 mod joined_write;
 mod locked_rows;
 mod memory;
+mod merge;
 mod parts;
 mod profile;
 mod reach;
@@ -196,7 +198,9 @@ pub fn run(
         (engine.founder(), Some(engine), draws, rows_max);
     (machine.told, machine.level, machine.call_number) = (grantee, level.unwrap_or(Group::Administrator), call_number);
     // Before anything is read: such a statement's errors show rows, and its validations are run by the node itself.
-    if matches!(plan.action, Action::Schema(_) | Action::Role(_)) && machine.level != Group::Administrator {
+    let defines =
+        matches!(plan.action, Action::Schema(_) | Action::Role(_) | Action::CreateFrom(_) | Action::Refresh(_));
+    if defines && machine.level != Group::Administrator {
         return Err(Group::Administrator.denied().into());
     }
     if let Some(grantee) = grantee {
@@ -423,6 +427,7 @@ impl<'run> Machine<'run> {
                 Ok(match data.main() {
                     _ if matches!(action, Action::Copy(_)) => Tag::Copy(*count),
                     Data::Select(_) | Data::With(_) | Data::Refused(..) => Tag::Select(*count),
+                    Data::Merge(_) => Tag::Merge(*count),
                     Data::Write(write) => match write.kind {
                         WriteKind::Insert(_) => Tag::Insert(*count),
                         _ if write.kind.deletes() => Tag::Delete(*count),
@@ -438,6 +443,9 @@ impl<'run> Machine<'run> {
                 let tag = ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)?;
                 self.draws.as_mut().map_or(Ok(()), |draws| draws.check_restarts(self.access)).map(|()| tag)
             }
+            Action::CreateFrom(create) => self.create_from(create),
+            Action::Refresh(refresh) => self.refresh(refresh),
+            Action::Lock(locks) => self.value(locks).map(|_| Tag::LockTable),
             Action::SetConstraints(names, is_deferred) => {
                 self.set_constraints(names, *is_deferred).map(|()| Tag::SetConstraints)
             }
@@ -520,7 +528,7 @@ impl<'run> Machine<'run> {
 
     /// As [`Self::data`], but it leaves the foreign keys to its caller.
     fn data_unchecked(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
-        if self.rows_left == Some(0) && matches!(data, Data::Write(_)) {
+        if self.rows_left == Some(0) && matches!(data, Data::Write(_) | Data::Merge(_)) {
             let hint = "Nothing was written. Fetch all the rows at once, or put a LIMIT in the query.";
             return Err(unsupported("a query that goes on writing beyond the row limit of its portal", hint).into());
         }
@@ -529,6 +537,10 @@ impl<'run> Machine<'run> {
             Data::Write(write) => {
                 machine.effect_count += 1;
                 machine.write(write, sink)
+            }
+            Data::Merge(merge) => {
+                machine.effect_count += 1;
+                machine.merge(merge, sink)
             }
             Data::With(statement) => machine.with_writes(statement, wanted, sink),
             Data::Refused(data, refusal) => {

@@ -54,6 +54,7 @@ impl<'run> Machine<'run> {
             // A column that cannot be one is refused even if there are no rows yet.
             self.counters_of(&scan.table)?;
         }
+        self.require_populated(&scan.table)?;
         if !self.passes(scan.guard.as_ref())? {
             return Ok(());
         }

@@ -19,7 +19,7 @@ use super::{ALL, Buffer, Held, Machine, Sink};
 use crate::catalog::Table;
 use crate::error::{Checked, Error, Result, fail, sqlstate};
 use crate::plan::{Action, Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
-use crate::setting::{RESTORING, changed};
+use crate::setting::{KNOWN_DUMP_EDITION, RESTORING, changed};
 
 /// An array is far larger in memory, and in COPY's formats, than it is in the store. A row within this, and the defaults of
 /// columns that are added later, fit in what a restore may send as one row. A restore may write a wider one only into a table
@@ -64,11 +64,7 @@ impl<'run> Machine<'run> {
         if self.share.is_some() && !self.is_name_in_share(write.row, super::parts::sole_owner(write)) {
             return Ok(0);
         }
-        if let Some(home) = &write.table.home {
-            self.require_home(write, home)?;
-        }
-        self.require_restored(&write.table)?;
-
+        self.require_writable(write)?;
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         self.settle_owners(&write.reaches)?;
         match &write.kind {
@@ -83,6 +79,18 @@ impl<'run> Machine<'run> {
             WriteKind::Delete(scan, filter) => self.delete(write, scan, filter.as_ref(), sink),
             WriteKind::Joined(joined) => self.joined_write(write, joined, sink),
         }
+    }
+
+    #[inline]
+    pub fn require_writable(&self, write: &Write) -> Result {
+        if let Some(home) = &write.table.home {
+            self.require_home(write, home)?;
+        }
+        if write.table.is_populated.is_some() && !self.is_restoring() {
+            let message = format!("cannot change materialized view \"{}\"", write.table.name);
+            return Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into());
+        }
+        self.require_restored(&write.table)
     }
 
     /// Refuses a write elsewhere even if it would change no row, so that it is not told apart by what a stale copy holds.
@@ -184,7 +192,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn insert(&mut self, write: &Write, insert: &Insert, sink: Sink<'_, 'run>) -> Result<u64> {
+    pub fn insert(&mut self, write: &Write, insert: &Insert, sink: Sink<'_, 'run>) -> Result<u64> {
         let mut row = Values::new();
         if let (None, [exprs]) = (&insert.query, &insert.rows[..]) {
             self.values(exprs, &mut row)?;
@@ -498,6 +506,19 @@ impl<'run> Machine<'run> {
     pub fn require_restored(&self, table: &Table) -> Result {
         if table.awaits_restore && !self.is_restoring() {
             table.require_restored()?;
+        }
+        Ok(())
+    }
+
+    /// A backup finds a materialized view without contents empty.
+    #[inline]
+    pub fn require_populated(&self, table: &Table) -> Checked<()> {
+        if table.is_populated == Some(false)
+            && changed(self.context.session.settings.as_deref(), KNOWN_DUMP_EDITION).is_none()
+        {
+            let message = format!("materialized view \"{}\" has not been populated", table.name);
+            let error = fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+            return Err(error.with_hint("Use the REFRESH MATERIALIZED VIEW command."));
         }
         Ok(())
     }

@@ -31,9 +31,11 @@ mod words;
 pub use cost::bytes_to_compile;
 pub use keywords::keywords;
 pub use long_insert::LongInsert;
-pub use lower::{COLUMNS_MAX, NAME_BYTES_MAX, parse_data, parse_expression, parse_statement, parse_type_name};
+pub use lower::{
+    COLUMNS_MAX, NAME_BYTES_MAX, parse_data, parse_expression, parse_statement, parse_type_name, qualified,
+};
 pub use procedure::parse_block;
-pub use split::{barred_from_blocks, split, split_paying};
+pub use split::{barred_from_blocks, needs_block, split, split_paying};
 pub use words::{Word, words};
 
 pub const DEPTH_MAX: usize = 256;

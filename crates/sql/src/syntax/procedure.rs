@@ -1,9 +1,11 @@
 //! The grammar of PL/pgSQL. As in PostgreSQL, it cuts out the SQL inside a step and hands that to the SQL parser.
 
 use super::cursor::Cursor;
-use super::lower::{lone_expression, parse_data, parse_expression, parse_select_list, parse_type_name};
+use super::lower::{
+    lone_expression, parse_data, parse_expression, parse_select_list, parse_statement, parse_type_name,
+};
 use super::procedure_tree::{Block, Declaration, Declared, Destination, Level, LoopHead, Raise, Step};
-use super::tree::{Expr, Name};
+use super::tree::{Expr, Name, Statement};
 use crate::Severity;
 use crate::error::{Checked, syntax_error, too_complex, unsupported};
 use crate::stack;
@@ -132,6 +134,10 @@ fn step(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
         Some("get") => row_count(cursor)?,
         Some("perform") => Step::Perform(parse_select_list(cursor.text_until(&[]))?),
         Some(_) => Step::Nothing,
+        None if cursor.at("lock") => match parse_statement(cursor.text_until(&[]))? {
+            Statement::Lock(condition) => Step::Assert { condition, message: None },
+            _ => return Err(cursor.unexpected()),
+        },
         None => run(cursor)?,
     })
 }

@@ -43,6 +43,18 @@ pub enum Schema {
         options: SequenceOptions,
     },
     CreateView(CreateView),
+    CreateMaterializedView(CreateView, DerivedTable),
+    CreateExtension {
+        name: String,
+        schema: Option<String>,
+        version: Option<String>,
+        if_not_exists: bool,
+    },
+    DropExtensions {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
     Grant(Grant),
     AlterFunction {
         name: Name,
@@ -96,6 +108,17 @@ pub struct CreateTable {
     pub columns: Vec<ColumnDefinition>,
     pub constraints: Constraints,
     pub options: TableOptions,
+}
+
+/// A table that gets its columns from a query.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DerivedTable {
+    pub name: Name,
+    pub if_not_exists: bool,
+    /// Other names for the first columns.
+    pub columns: Vec<String>,
+    pub options: TableOptions,
+    pub with_data: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -191,6 +214,7 @@ pub enum RelationKind {
     Table,
     Index,
     View,
+    MaterializedView,
     Sequence,
 }
 
@@ -242,6 +266,7 @@ pub enum CommentSubject {
     Constraint(Name, String),
     Function(Name, Option<Vec<TypeName>>),
     Schema(String),
+    Extension(String),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -367,6 +392,7 @@ impl Schema {
             Self::DropRelations { if_exists, .. }
             | Self::DropNamespaces { if_exists, .. }
             | Self::DropFunctions { if_exists, .. }
+            | Self::DropExtensions { if_exists, .. }
             | Self::AlterSequence { if_exists, .. }
             | Self::Rename { if_exists, .. } => *if_exists,
             // These go through whatever there is, and a site that is cut off may not know of all of it.

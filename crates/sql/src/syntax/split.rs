@@ -92,3 +92,9 @@ pub fn barred_from_blocks(text: &str) -> Option<&'static str> {
     };
     ["VACUUM", "CREATE INDEX CONCURRENTLY", "DROP INDEX CONCURRENTLY"].into_iter().find(starts_with)
 }
+
+/// Whether it is a `LOCK TABLE`.
+pub fn needs_block(text: &str) -> bool {
+    text.starts_with(['l', 'L'])
+        && scan::pieces(text).next().is_some_and(|(_, it)| text[it].eq_ignore_ascii_case("lock"))
+}

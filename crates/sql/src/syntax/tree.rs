@@ -7,11 +7,28 @@ use super::schema_tree::Schema;
 /// The alias of the table in the query that `COPY table TO` becomes. It has no generated columns to give.
 pub const COPIED: &str = "tidemark.copied";
 
+/// What `GROUPING(...)` calls. No identifier has a NUL, so no user's function can be meant.
+pub const GROUPING: &str = "grouping\0";
+
+/// The same for `LOCK TABLE`. It takes a table's name, the number of the mode, and whether to wait.
+pub const LOCK_TABLE: &str = "lock\0";
+
 #[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "there is one for each statement, and it is not kept")]
 pub enum Statement {
     Data(Data),
     Schema(Schema),
+    /// `CREATE TABLE AS` or `SELECT INTO`.
+    CreateFrom {
+        table: super::schema_tree::DerivedTable,
+        query: Data,
+    },
+    Refresh {
+        view: Name,
+        concurrently: bool,
+        with_data: bool,
+    },
+    /// `LOCK TABLE`, as a condition that takes the locks.
+    Lock(Expr),
     /// With whether it is to be run too.
     Explain(Data, bool),
     /// A `DO` block's source.
@@ -36,6 +53,7 @@ pub enum Data {
     Insert(Box<Insert>),
     Update(Box<Update>),
     Delete(Box<Delete>),
+    Merge(Box<Merge>),
     /// Around a statement that writes, or with a named query that does. Any other query holds its own.
     With(Vec<Arc<NamedQuery>>, Box<Data>),
 }
@@ -50,12 +68,21 @@ pub struct Select {
     pub from: Option<From>,
     pub filter: Option<Expr>,
     pub group_by: Vec<Expr>,
+    pub grouping_sets: Option<GroupingSets>,
     pub having: Option<Expr>,
     pub windows: Vec<(String, Window)>,
     pub order_by: Vec<Order>,
     pub limit: Option<Expr>,
     pub offset: Option<Expr>,
     pub locking: Option<Locking>,
+}
+
+/// What `ROLLUP`, `CUBE` and `GROUPING SETS` come to.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GroupingSets {
+    /// The keys of each, by their places in [`Select::group_by`].
+    pub sets: Vec<Vec<usize>>,
+    pub distinct: bool,
 }
 
 /// `FOR UPDATE`, or a weaker lock: all four strengths are the same queue here.
@@ -229,6 +256,29 @@ pub struct Delete {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+pub struct Merge {
+    pub target: Target,
+    pub source: From,
+    pub on: Expr,
+    pub clauses: Vec<MergeClause>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct MergeClause {
+    pub is_for_matched: bool,
+    pub condition: Option<Expr>,
+    pub action: MergeAction,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum MergeAction {
+    Insert(Box<Insert>),
+    Update(Vec<(String, Expr)>),
+    Delete,
+    Nothing,
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub enum Expr {
     Null,
     Boolean(bool),
@@ -320,6 +370,8 @@ pub struct Call {
     pub distinct: bool,
     pub filter: Option<Expr>,
     pub order_by: Vec<Order>,
+    /// Whether that order was written as `WITHIN GROUP`.
+    pub is_within_group: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -437,6 +489,7 @@ impl Expr {
             distinct: false,
             filter: None,
             order_by: vec![],
+            is_within_group: false,
         }))
     }
 }

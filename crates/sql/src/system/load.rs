@@ -64,6 +64,9 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         loader.add_table(table, catalog.access)?;
     }
     for mut view in catalog.views()? {
+        // A materialized view's columns may have been renamed.
+        let renamed = loader.tables.get(view.name.as_str()).into_iter().flat_map(|table| table.visible_columns());
+        view.columns.iter_mut().zip(renamed).for_each(|(column, (_, stored))| column.name.clone_from(&stored.name));
         if qualifies {
             qualified::columns(&mut view, &mut catalog)?;
         }
@@ -133,6 +136,13 @@ impl<'tables> Loader<'tables> {
     }
 
     fn add_view(&mut self, view: View, is_outgrown: bool) {
+        if let Some(table) = self.tables.get(view.name.as_str()) {
+            let (oid, is_unpopulated) = (table_oid(table), table.is_populated == Some(false));
+            let rows = &mut self.objects.relations[self.objects.places[&oid]];
+            (rows.kind, rows.query, rows.uses) = ('m', Some(view.source), view.uses);
+            (rows.is_outgrown, rows.is_unpopulated) = (is_outgrown, is_unpopulated);
+            return self.add_comment(class::RELATION, oid, view.comment.as_ref());
+        }
         let columns = view.columns.iter().zip(1..);
         let relation = Relation {
             columns: columns

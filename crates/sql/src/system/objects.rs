@@ -29,6 +29,7 @@ pub mod class {
     pub const CONSTRAINT: u32 = 2606;
     pub const RULE: u32 = 2618;
     pub const SCHEMA: u32 = 2615;
+    pub const EXTENSION: u32 = 3079;
 }
 
 pub struct Objects {
@@ -58,7 +59,8 @@ pub struct Relation {
     pub oid: u32,
     pub name: Text,
     pub schema: u32,
-    /// As in `pg_class`: `r` for a table, `i` for an index, `S` for a sequence and `v` for a view.
+    /// As in `pg_class`: `r` for a table, `i` for an index, `S` for a sequence, `v` for a view and `m` for a
+    /// materialized one.
     pub kind: char,
     /// Zero unless it is a table or a view.
     pub row_type: u32,
@@ -73,6 +75,7 @@ pub struct Relation {
     pub query: Option<String>,
     /// See [`super::qualified::is_outgrown`]. Only a dump asks.
     pub is_outgrown: bool,
+    pub is_unpopulated: bool,
     /// The catalog's names of the objects that a view uses, directly or not.
     pub uses: Vec<String>,
     pub grants: crate::catalog::Grants,

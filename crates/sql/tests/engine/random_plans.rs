@@ -84,7 +84,10 @@ pub fn setting(name: &str, default: u64) -> u64 {
 }
 
 pub fn undone(database: &mut Database, statement: &str) -> String {
-    let answer = database.execute(statement, &[]);
+    let answer = match statement.split_once("; ") {
+        Some((write, query)) => database.execute(write, &[]).and_then(|_| database.execute(query, &[])),
+        None => database.execute(statement, &[]),
+    };
     database.memory.roll_back();
     match answer {
         Ok(answer) => crate::database::brief(&answer.rows),
@@ -128,7 +131,27 @@ impl Queries {
         let filter = self.filter(&names, &names, 2);
         let (one, other) = (self.any_column(&names), self.any_column(&names));
         let limit = format!("LIMIT {} OFFSET {}", self.of(&[1, 3, 10]), self.of(&[0, 0, 2]));
-        match self.below(13) {
+        match self.below(17) {
+            13 | 14 if one != other => {
+                let (value, test) =
+                    (self.column(&names), self.of(&["true", "p IS NULL", "q IS NOT NULL", "n > 1", "g <> 1"]));
+                let sets =
+                    self.of(&["ROLLUP (1, 2)", "CUBE (1, 2)", "1, ROLLUP (2)", "GROUPING SETS ((1, 2), (), 2, ())"]);
+                let outputs = format!("{one} p, {other} q, grouping({one}, {other}) g, count({one}) n, max({value}) m");
+                let groups = format!("SELECT {outputs} FROM {from} {filter} GROUP BY {sets}");
+                (format!("SELECT * FROM ({groups}) q WHERE {test} ORDER BY 1 {}, 2, 3, 4 {limit}", self.way()), true)
+            }
+            15 => {
+                let call = self.of(&[
+                    "mode()",
+                    "percentile_disc(0.3)",
+                    "percentile_cont(0.7)",
+                    "percentile_cont(ARRAY[1, 0.5])",
+                ]);
+                let order = format!("{} {}", self.column(&names), self.way());
+                (format!("SELECT {one}, {call} WITHIN GROUP (ORDER BY {order}) FROM {from} {filter} GROUP BY 1"), false)
+            }
+            16 => (self.merge(&from, &names, &filter), true),
             0 => (format!("SELECT count(*), sum({}) FROM {from} {filter}", self.column(&names)), true),
             1 => (format!("SELECT min({0}), max({0}) FROM {from} {filter}", self.column(&names)), true),
             2 => (
@@ -183,6 +206,26 @@ impl Queries {
             }
             _ => (format!("SELECT {one}, {other} FROM {from} {filter}"), false),
         }
+    }
+
+    /// No two rows of its source match the same row. A query that follows shows what it has done.
+    fn merge(&mut self, from: &str, names: &[String], filter: &str) -> String {
+        let (table, key, value) = (self.of(&["a", "copied"]), self.column(names), self.column(names));
+        let source = format!("SELECT coalesce({key}, 0) * 4 AS k, max({value}) AS v FROM {from} {filter} GROUP BY 1");
+        let clauses = [
+            "MATCHED AND w.x < v THEN DELETE",
+            "MATCHED AND w.flag THEN DO NOTHING",
+            "NOT MATCHED AND v > 1 THEN INSERT (port, id, z, x) VALUES ('SGSIN', k + 500, 0, v)",
+            "MATCHED THEN UPDATE SET y = v, x = w.y, id = w.id + 100",
+            "NOT MATCHED THEN INSERT (port, id, z) VALUES ('AE1', k + 900, 1)",
+        ];
+        let always = self.below(clauses.len());
+        let chosen = clauses.iter().enumerate().filter(|(at, _)| *at == always || self.below(2) == 0);
+        let clauses = Vec::from_iter(chosen.map(|(_, clause)| *clause)).join(" WHEN ");
+        let on = self.of(&["w.id = k AND w.port = 'SGSIN'", "w.id = k AND w.port IN ('SGSIN', 'AE1')"]);
+        let shown =
+            format!("SELECT count(*), sum(id * x), sum(id * y), sum(id) FROM {table} WHERE port IN ('SGSIN', 'AE1')");
+        format!("MERGE INTO {table} w USING ({source}) s ON {on} WHEN {clauses}; {shown}")
     }
 
     pub fn way(&mut self) -> &'static str {

@@ -70,7 +70,9 @@ impl DB for Database {
             .map(|row| row.iter().map(|value| (!value.is_null()).then(|| value.to_string())).collect());
         Ok(match (&answer.description.columns, answer.tag) {
             (Some(columns), _) => rows(columns.len(), texts),
-            (None, Tag::Insert(count) | Tag::Update(count) | Tag::Delete(count)) => DBOutput::StatementComplete(count),
+            (None, Tag::Insert(count) | Tag::Update(count) | Tag::Delete(count) | Tag::Merge(count)) => {
+                DBOutput::StatementComplete(count)
+            }
             (None, _) => DBOutput::StatementComplete(0),
         })
     }

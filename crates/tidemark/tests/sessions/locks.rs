@@ -1,4 +1,4 @@
-//! Advisory locks, between the sessions of a site.
+//! Advisory locks and `LOCK TABLE`, between the sessions of a site.
 
 use super::*;
 
@@ -267,4 +267,48 @@ fn the_clock_counts_a_wait_in_the_queue_for_a_row() {
         (row[0] < free && row[1] + 2000 < stamp).then_some((stamp, row[2]))
     };
     eventually(round, |times| times.is_some_and(|(stamp, clock)| clock >= stamp));
+}
+
+#[test]
+fn the_modes_of_lock_table_exclude_each_other_as_in_postgres() {
+    const MODES: [(&str, &str); 7] = [
+        ("ROW SHARE", ".....XX"),
+        ("ROW EXCLUSIVE", "...XXXX"),
+        ("SHARE UPDATE EXCLUSIVE", "..XXXXX"),
+        ("SHARE", ".XX.XXX"),
+        ("SHARE ROW EXCLUSIVE", ".XXXXXX"),
+        ("EXCLUSIVE", "XXXXXXX"),
+        ("ACCESS EXCLUSIVE", "XXXXXXX"),
+    ];
+    let cluster = Cluster::start("sites = { A = 3 }", "CREATE TABLE t (n int); CREATE TABLE u (n int)");
+    let [mut wire, mut other] = ["A-1", "A-2"].map(|node| Wire::connect(&cluster.dsn(node)));
+    wire.check("LOCK t", "!25P01; idle");
+    for (held, expected) in MODES {
+        assert!(!wire.query(&format!("BEGIN; LOCK t IN {held} MODE")).replies().contains('!'), "{held}");
+        let is_refused = |(wanted, _)| {
+            let replies = other.query(&format!("BEGIN; LOCK u, t IN {wanted} MODE NOWAIT")).replies();
+            other.check("ROLLBACK", "ROLLBACK; idle");
+            if replies.contains("!55P03") { 'X' } else { '.' }
+        };
+        assert_eq!(String::from_iter(MODES.map(is_refused)), expected, "{held}");
+        wire.check("COMMIT", "COMMIT; idle");
+    }
+}
+
+#[test]
+fn blocks_that_lock_a_table_first_take_turns_and_never_conflict() {
+    let cluster = Cluster::start("sites = { A = 3 }", "CREATE TABLE t (n int); INSERT INTO t VALUES (0)");
+    std::thread::scope(|scope| {
+        for (node, lock) in [("A-1", "LOCK t"), ("A-2", "LOCK t"), ("A-3", "DO $$ BEGIN LOCK TABLE t; END $$")] {
+            let mut wire = Wire::connect(&cluster.dsn(node));
+            scope.spawn(move || {
+                for _ in 0..20 {
+                    assert!(!wire.query(&format!("BEGIN; {lock}")).replies().contains('!'));
+                    let count: u32 = wire.value("SELECT n FROM t").parse().unwrap();
+                    wire.check(&format!("UPDATE t SET n = {count} + 1; COMMIT"), "UPDATE 1; COMMIT; idle");
+                }
+            });
+        }
+    });
+    assert_eq!(Wire::connect(&cluster.dsn("A-1")).value("SELECT n FROM t"), "60");
 }

@@ -6,7 +6,7 @@ use super::slots::{
     TIME, TIMESTAMP, UUID, WALL_TIME,
 };
 use crate::overload::Slot;
-use crate::{Context, Result, Value, Volatility};
+use crate::{Value, Volatility};
 
 pub(super) fn register(catalog: &mut Catalog) {
     let (numbers, times) =
@@ -26,17 +26,8 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add_impure("random", Volatility::Volatile, FLOAT, |context, _| {
         Ok(Value::Float((u128::from_le_bytes(context.draw()) >> 76) as f64 / (1_u64 << 52) as f64))
     });
-    catalog.add_impure("gen_random_uuid", Volatility::Volatile, UUID, random_uuid);
 }
 
 fn count_nulls(values: &[Value]) -> usize {
     values.iter().filter(|value| value.is_null()).count()
-}
-
-/// Version 4, variant 1.
-fn random_uuid(context: &mut Context, _: &[Value]) -> Result<Value> {
-    let mut bytes = context.draw();
-    bytes[6] = bytes[6] & 0x0f | 0x40;
-    bytes[8] = bytes[8] & 0x3f | 0x80;
-    Ok(Value::Uuid(bytes))
 }

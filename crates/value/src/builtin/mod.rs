@@ -20,6 +20,7 @@ mod regex;
 mod text;
 mod text_format;
 mod times;
+mod uuids;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -51,6 +52,7 @@ pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     text::register(&mut catalog);
     text_format::register(&mut catalog);
     times::register(&mut catalog);
+    uuids::register(&mut catalog);
     catalog
 });
 

@@ -175,6 +175,7 @@ impl Compiler<'_> {
         let sorted_by = first.map(|key| &select.outputs[key.index]);
         let expr = match &select.grouping {
             _ if wanted.is_infinite() || select.expansion.is_some() || select.exprs().any(Expr::is_volatile) => None,
+            Some(grouping) if grouping.grouping_sets.is_some() => None,
             Some(grouping) if grouping.having.is_none() && grouping.sets.is_empty() && !select.distinct => {
                 // Groups come in the order of their keys.
                 let is_first = |(_, slot): &&(Expr, Slot)| sorted_by.is_none_or(|it| it.as_slot() == Some(*slot));

@@ -106,7 +106,7 @@ pub fn drop_outputs(source: &mut Source, is_read: &dyn Fn(usize) -> bool) {
 
 /// `WHERE` and `HAVING`, with the terms that need no group tested before the rows are grouped.
 pub fn move_having(select: &mut Select) {
-    let Some(Grouping { keys, aggregates, having, .. }) = &mut select.grouping else { return };
+    let Some(Grouping { keys, aggregates, having, grouping_sets: None, .. }) = &mut select.grouping else { return };
     let needs_group = |slot| {
         let is_computed_key = keys.iter().any(|(key, at)| *at == slot && key.as_slot() != Some(slot));
         is_computed_key || aggregates.iter().any(|call| call.result == slot)
@@ -173,7 +173,7 @@ pub fn add_term(query: &mut Select, mut term: Expr) {
         |(key, slot): &(Expr, Slot)| nodes_added([&term].into_iter(), &(*slot..slot + 1), std::slice::from_ref(key));
     let may_copy_keys = grouping.keys.iter().map(key_nodes).sum::<Option<usize>>().is_some();
     let may_copy_keys = may_copy_keys && (!query.hides_rows || grouping.keys.iter().all(|(key, _)| never_fails(key)));
-    if grouping.keys.is_empty() || reads_aggregate || reads_sets || !may_copy_keys {
+    if grouping.keys.is_empty() || grouping.grouping_sets.is_some() || reads_aggregate || reads_sets || !may_copy_keys {
         grouping.having = conjunction(grouping.having.take().into_iter().chain([term]).collect());
         return;
     }

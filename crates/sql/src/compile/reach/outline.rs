@@ -246,7 +246,8 @@ impl Outlines {
 
     pub fn query(&mut self, sources: &Sources, parts: QueryParts) -> usize {
         let QueryParts { written, scope, conditions: [filter, having, limit], .. } = parts;
-        let is_total = parts.keys.is_empty() && (!scope.aggregates.is_empty() || having.is_some());
+        let is_total = parts.keys.is_empty() && (!scope.aggregates.is_empty() || having.is_some())
+            || written.grouping_sets.as_ref().is_some_and(|it| it.sets.iter().any(Vec::is_empty));
         let mut from = Group::of(sources, &self.leaves);
         let mut mentions = Vec::from_iter(scope.aggregates.iter().flat_map(|call| terms(call.filter.clone())));
         from.terms.extend(terms(filter.clone()));
@@ -290,10 +291,10 @@ impl Outlines {
     }
 
     /// An `UPDATE` or a `DELETE` of the row with this `owner` column. The `marks` are from before and after its `FROM`.
-    pub fn change(&mut self, sources: &Sources, filter: Option<Expr>, owner: Slot, marks: [usize; 2]) -> usize {
+    pub fn change(&mut self, sources: &Sources, filter: Option<Expr>, owner: Option<Slot>, marks: [usize; 2]) -> usize {
         let mut from = Group::of(sources, &self.leaves);
         from.terms.extend(terms(filter));
-        let query = self.write(from, vec![owner], marks[0]);
+        let query = self.write(from, Vec::from_iter(owner), marks[0]);
         self.all[query].subqueries[..marks[1] - marks[0]].iter_mut().for_each(|(_, place)| *place = Place::Anywhere);
         query
     }

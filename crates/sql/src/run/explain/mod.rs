@@ -66,7 +66,14 @@ impl Explainer<'_, '_, '_> {
                 self.node("Result", |this| this.select(select))
             }
             Data::Select(select) => self.select(select),
-            Data::Write(write) => self.write(write),
+            Data::Write(write @ Write { kind: WriteKind::Joined(joined), .. }) => self.write(write, &joined.inputs),
+            Data::Write(write) => self.write(write, &[]),
+            Data::Merge(merge) => self.node(&format!("Merge on {}", merge.table.name), |this| {
+                this.findings.written_row = Some(merge.row);
+                this.node(&format!("Join{}", this.actual(&merge.inputs[0])), |this| this.inputs(&merge.inputs))?;
+                this.exprs(merge.clauses.iter().flat_map(|clause| &clause.condition))?;
+                merge.writes().try_for_each(|write| this.write(write, &merge.inputs))
+            }),
             Data::Refused(_, refusal) => Err(refusal.clone().into()),
             Data::With(statement) => {
                 for write in &statement.writes {
@@ -197,7 +204,8 @@ impl Explainer<'_, '_, '_> {
         self.exprs(&scan.guard)
     }
 
-    fn write(&mut self, write: &Write) -> Result {
+    /// `inputs` are those of the join that finds its rows, if one does.
+    fn write(&mut self, write: &Write, inputs: &[Input]) -> Result {
         let all = || (0..write.table.indexes.len()).collect();
         let (verb, indexes): (_, Vec<_>) = match &write.kind {
             WriteKind::Insert(_) => ("Insert", all()),
@@ -206,7 +214,7 @@ impl Explainer<'_, '_, '_> {
             WriteKind::Delete(..) | WriteKind::Joined(_) => ("Delete", all()),
         };
         self.node(&format!("{verb} on {}", write.table.name), |this| {
-            this.writes(write)?;
+            this.writes(write, inputs)?;
             this.findings.written_row = (!matches!(write.kind, WriteKind::Insert(_))).then_some(write.row);
             let indexes = indexes.iter().map(|&at| &write.table.indexes[at]).filter(|index| !index.is_retired);
             let names: Vec<_> = indexes.map(|index| index.name.as_str()).collect();
@@ -224,7 +232,9 @@ impl Explainer<'_, '_, '_> {
                     rows(scan, change.filter.as_ref()).and_then(|()| this.exprs(assigned(change)))?
                 }
                 WriteKind::Joined(joined) => {
-                    this.node(&format!("Join{}", this.actual(&joined.inputs[0])), |this| this.inputs(&joined.inputs))?;
+                    if let Some(first) = joined.inputs.first() {
+                        this.node(&format!("Join{}", this.actual(first)), |this| this.inputs(&joined.inputs))?;
+                    }
                     this.exprs(joined.change.iter().flat_map(assigned))?
                 }
                 WriteKind::Insert(insert) => {

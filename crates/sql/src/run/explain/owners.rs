@@ -36,12 +36,12 @@ impl Explainer<'_, '_, '_> {
         self.detail(format!("{}: {list}", if exact { "Reads" } else { "Reads any of" }))
     }
 
-    pub fn writes(&mut self, write: &Write) -> Result {
+    pub fn writes(&mut self, write: &Write, inputs: &[crate::plan::Input]) -> Result {
         let column = write.table.key[0];
         let mut owners = Owners { all: BTreeSet::new(), exact: true };
         let given: Vec<&Expr> = match &write.kind {
             WriteKind::Joined(joined) => {
-                for input in &joined.inputs {
+                for input in inputs {
                     match &input.source {
                         Source::Table(scan) if scan.row == write.row => owners = self.scanned(scan)?,
                         _ => {}

@@ -7,7 +7,7 @@ use pg_query::{Node, NodeEnum};
 use super::names::name;
 use super::{Lowering, inner, refuse, unexpected};
 use crate::error::{Checked, syntax_error};
-use crate::syntax::tree::{Call, Expr, TypeName};
+use crate::syntax::tree::{Call, Expr, GROUPING, TypeName};
 
 impl Lowering<'_> {
     pub fn any_call(self, written: &Node) -> Checked<Expr> {
@@ -17,6 +17,7 @@ impl Lowering<'_> {
             }
             NodeEnum::FuncCall(call) => Expr::Call(Box::new(self.call(call)?)),
             NodeEnum::CoalesceExpr(call) => Expr::call("coalesce", self.list(&call.args)?),
+            NodeEnum::GroupingFunc(call) => Expr::call(GROUPING, self.list(&call.args)?),
             NodeEnum::MinMaxExpr(call) => {
                 Expr::call(if call.op() == MinMaxOp::IsLeast { "least" } else { "greatest" }, self.list(&call.args)?)
             }
@@ -31,7 +32,7 @@ impl Lowering<'_> {
             funcname, args, agg_order, agg_filter, agg_within_group, agg_star, agg_distinct, func_variadic,
             over: _, funcformat: _, location: _,
         } = written;
-        refuse(&[(*agg_within_group, "WITHIN GROUP")], "Sort the values into an array, and pick from that.")?;
+        refuse(&[(*agg_within_group && written.over.is_some(), "WITHIN GROUP with OVER")], "Use GROUP BY.")?;
         refuse(&[(*func_variadic, "VARIADIC")], "Pass the arguments one by one.")?;
         let (mut arguments, mut named) = (Vec::with_capacity(args.len()), Vec::new());
         for argument in args {
@@ -49,6 +50,7 @@ impl Lowering<'_> {
             distinct: *agg_distinct,
             filter: self.optional(agg_filter)?,
             order_by: self.order(agg_order)?,
+            is_within_group: *agg_within_group,
         })
     }
 }

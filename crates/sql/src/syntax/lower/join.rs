@@ -81,7 +81,7 @@ impl Lowering<'_> {
         let call = required(&functions.first())?.to_owned();
         if let Some(call) = items(call)?.first()
             && let Expr::Call(call) = self.expr(call)?
-            && let Call { name, arguments, named, star: false, distinct: false, filter: None, order_by } = *call
+            && let Call { name, arguments, named, star: false, distinct: false, filter: None, order_by, .. } = *call
             && named.is_empty()
             && order_by.is_empty()
         {

@@ -13,11 +13,14 @@
 mod alter;
 mod call;
 mod copy;
+mod derived;
 mod expression;
 mod function;
 mod grant;
+mod grouping;
 mod index;
 mod join;
+mod merge;
 mod names;
 mod objects;
 mod query;
@@ -35,7 +38,7 @@ mod write;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use names::{NAME_BYTES_MAX, qualified_column};
+pub use names::{NAME_BYTES_MAX, qualified, qualified_column};
 use pg_query::protobuf as pg;
 use pg_query::{Node, NodeEnum};
 pub use table::COLUMNS_MAX;
@@ -53,6 +56,8 @@ struct Lowering<'text> {
     text: &'text str,
     literals: &'text Literals<'text>,
     depth: usize,
+    /// The clause that makes the statement a `SELECT INTO`. Any other is refused.
+    into: Option<&'text pg::IntoClause>,
     /// Where each bare name has stood in a `FROM` so far.
     tables: &'text RefCell<BTreeMap<String, BTreeSet<i32>>>,
 }
@@ -74,7 +79,7 @@ pub fn parse_statement(text: &str) -> Checked<Statement> {
 
 pub fn parse_whole(text: &str) -> Checked<Statement> {
     shape::with_tree(text, |tree, literals| {
-        Lowering { text, literals, depth: 0, tables: &RefCell::default() }.statement(tree)
+        Lowering { text, literals, depth: 0, into: None, tables: &RefCell::default() }.statement(tree)
     })
 }
 
@@ -86,7 +91,7 @@ pub fn parse_data(text: &str) -> Checked<Data> {
 /// A statement that a session may run by itself.
 pub fn parse_command(text: &str) -> Checked<Command> {
     shape::with_tree(text, |tree, literals| {
-        Lowering { text, literals, depth: 0, tables: &RefCell::default() }.command(tree)
+        Lowering { text, literals, depth: 0, into: None, tables: &RefCell::default() }.command(tree)
     })
 }
 
@@ -120,7 +125,7 @@ pub fn lone_expression(mut select: Box<Select>) -> Result<Expr, Box<Select>> {
 
 fn lower_once<T>(text: &str, grammar: Grammar, lower: impl FnOnce(Lowering, &NodeEnum) -> Checked<T>) -> Checked<T> {
     parser::parse(text, grammar, |tree| {
-        lower(Lowering { text, literals: &Literals::none(), depth: 0, tables: &RefCell::default() }, &tree)
+        lower(Lowering { text, literals: &Literals::none(), depth: 0, into: None, tables: &RefCell::default() }, &tree)
     })
 }
 

@@ -4,6 +4,7 @@ use pg_query::Node;
 use pg_query::protobuf::{self as pg, a_const::Val};
 
 use super::{each, refuse};
+use crate::DATABASE_NAME;
 use crate::error::{Checked, syntax_error, unsupported};
 use crate::syntax::tree::{Name, TypeName};
 
@@ -22,9 +23,12 @@ pub fn column_name(written: &[Node]) -> Checked<Name> {
     qualified_column(identifiers(written)?)
 }
 
-/// The name of a column or a variable, which may have three parts.
+/// The name of a column or a variable, which may follow its table, schema and database.
 pub fn qualified_column(parts: Vec<String>) -> Checked<Name> {
     match &parts[..] {
+        [database, rest @ ..] if rest.len() == 3 => {
+            require_own(database).and_then(|()| qualified_column(rest.to_vec()))
+        }
         [schema, table, name] => Ok(Name { qualifier: Some(Name::table_in(schema, table)), name: name.clone() }),
         _ => qualified(parts),
     }
@@ -37,16 +41,21 @@ pub fn starred_table(written: &[Node]) -> Checked<String> {
 }
 
 pub fn qualified(mut parts: Vec<String>) -> Checked<Name> {
-    match (parts.pop(), parts.pop(), parts.is_empty()) {
-        (Some(name), qualifier, true) => Ok(Name { qualifier, name }),
-        _ => Err(unsupported("a name with more than two parts", "Leave out the database and the schema.")),
+    match (parts.pop(), parts.pop(), &parts[..]) {
+        (Some(name), qualifier, []) => Ok(Name { qualifier, name }),
+        (Some(name), qualifier, [database]) => require_own(database).map(|()| Name { qualifier, name }),
+        _ => Err(syntax_error("improper qualified name (too many dotted names)")),
     }
+}
+
+fn require_own(database: &str) -> Checked<()> {
+    refuse(&[(database != DATABASE_NAME, "a reference to another database")], "The only one is called tidemark.")
 }
 
 /// A table's name, without its alias. No table inherits from another, so `ONLY` changes nothing.
 pub fn table_name(written: &pg::RangeVar) -> Checked<Name> {
     let pg::RangeVar { catalogname, schemaname, relname, relpersistence, inh: _, alias: _, location: _ } = written;
-    refuse(&[(!catalogname.is_empty(), "a name with more than two parts")], "Leave out the database.")?;
+    given(catalogname).as_deref().map_or(Ok(()), require_own)?;
     refuse(&[(relpersistence == "t", "CREATE TEMPORARY TABLE")], "Use WITH, an array, or an ordinary table.")?;
     refuse(&[(relpersistence == "u", "CREATE UNLOGGED TABLE")], "Leave out UNLOGGED.")?;
     Ok(Name { qualifier: given(schemaname), name: relname.clone() })

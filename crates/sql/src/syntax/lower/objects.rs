@@ -8,7 +8,7 @@ use super::{Lowering, each, function, inner, items, refuse, refused, required};
 use crate::error::{Checked, unsupported};
 use crate::setting::{TEXT_KEYS_NAME_OWNERS, inherited, parse_bool};
 use crate::syntax::schema_tree::{CommentSubject, CreateView, RelationKind, Renaming, Schema};
-use crate::syntax::tree::Statement;
+use crate::syntax::tree::{Expr, LOCK_TABLE, Statement};
 use crate::{Command, Tag};
 
 impl Lowering<'_> {
@@ -37,15 +37,7 @@ impl Lowering<'_> {
         let pg::ViewStmt { view, aliases, query, replace, options, with_check_option: _ } = written;
         let has_check = written.with_check_option() != ViewCheckOption::NoCheckOption;
         refuse(&[(has_check, "WITH CHECK OPTION")], "Leave it out.")?;
-        let width = |option: &pg::DefElem| {
-            let value = self.plain_value(option.arg.as_deref()).ok()?;
-            let (count, relation) = value.split_once(" of ")?;
-            let is_ours = option.defnamespace == "tidemark" && option.defname == "sees_columns";
-            Some((relation.to_owned(), count.parse().ok()?)).filter(|_| is_ours)
-        };
-        let other = || crate::error::unsupported("CREATE VIEW ... WITH", "Leave it out.");
-        let widths =
-            super::each!(options, DefElem).map(|option| width(option?).ok_or_else(other)).collect::<Checked<_>>()?;
+        let widths = self.view_widths(options)?;
         let mut head = self.outermost(0..self.rest_from(required(view)?.location).start);
         let is_recursive = head.any(|(_, word)| word.eq_ignore_ascii_case("recursive"));
         refuse(&[(is_recursive, "CREATE RECURSIVE VIEW")], "Write WITH RECURSIVE in the view's query.")?;
@@ -60,6 +52,33 @@ impl Lowering<'_> {
         }))
     }
 
+    /// See [`CreateView::widths`].
+    pub fn view_widths(self, options: &[pg::Node]) -> Checked<Vec<(String, usize)>> {
+        let width = |option: &pg::DefElem| {
+            let value = self.plain_value(option.arg.as_deref()).ok()?;
+            let (count, relation) = value.split_once(" of ")?;
+            Some((relation.to_owned(), count.parse().ok()?)).filter(|_| options.iter().all(is_width))
+        };
+        let other = || unsupported("CREATE VIEW ... WITH", "Leave it out.");
+        each!(options, DefElem).map(|option| width(option?).ok_or_else(other)).collect()
+    }
+
+    pub fn create_extension(self, written: &pg::CreateExtensionStmt) -> Checked<Schema> {
+        let pg::CreateExtensionStmt { extname, if_not_exists, options } = written;
+        let (mut schema, mut version) = (None, None);
+        for option in each!(options, DefElem) {
+            let option = option?;
+            match option.defname.as_str() {
+                "schema" => schema = Some(self.plain_value(option.arg.as_deref())?),
+                "new_version" => version = Some(self.plain_value(option.arg.as_deref())?),
+                // None needs another.
+                "cascade" => {}
+                _ => return Err(unsupported("this option of CREATE EXTENSION", "Leave it out.")),
+            }
+        }
+        Ok(Schema::CreateExtension { name: extname.clone(), schema, version, if_not_exists: *if_not_exists })
+    }
+
     pub fn comment(self, written: &pg::CommentStmt) -> Checked<Schema> {
         let pg::CommentStmt { object, comment, objtype: _ } = written;
         let object = required(object)?;
@@ -70,6 +89,7 @@ impl Lowering<'_> {
         };
         let subject = match (written.objtype(), inner(object)?) {
             (ObjectType::ObjectSchema, NodeEnum::String(schema)) => CommentSubject::Schema(schema.sval.clone()),
+            (ObjectType::ObjectExtension, NodeEnum::String(name)) => CommentSubject::Extension(name.sval.clone()),
             (ObjectType::ObjectFunction, NodeEnum::ObjectWithArgs(written)) => {
                 function::signature(written).map(|(name, types)| CommentSubject::Function(name, types))?
             }
@@ -113,10 +133,23 @@ impl Lowering<'_> {
             ObjectType::ObjectTable => Ok(RelationKind::Table),
             ObjectType::ObjectIndex => Ok(RelationKind::Index),
             ObjectType::ObjectView => Ok(RelationKind::View),
+            ObjectType::ObjectMatview => Ok(RelationKind::MaterializedView),
             ObjectType::ObjectSequence => Ok(RelationKind::Sequence),
             _ => Err(refused::statement(self.text)),
         }
     }
+}
+
+pub fn is_width(option: &pg::Node) -> bool {
+    matches!(&option.node, Some(NodeEnum::DefElem(it)) if it.defnamespace == "tidemark" && it.defname == "sees_columns")
+}
+
+pub fn lock(pg::LockStmt { relations, mode, nowait }: &pg::LockStmt) -> Checked<Expr> {
+    let take = |table: Checked<&pg::RangeVar>| {
+        let arguments = [Expr::Name(table_name(table?)?), Expr::Number(mode.to_string()), Expr::Boolean(!nowait)];
+        Ok(Expr::call(LOCK_TABLE, arguments.into()))
+    };
+    Ok(Expr::And(each!(relations, RangeVar).map(take).collect::<Checked<_>>()?))
 }
 
 pub fn truncate(written: &pg::TruncateStmt) -> Checked<Schema> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pg_query::protobuf::{
-    self as pg, CoercionForm, CteMaterialize, LimitOption, LockWaitPolicy, SetOperation, SortByDir, SortByNulls,
+    self as pg, CteMaterialize, LimitOption, LockWaitPolicy, SetOperation, SortByDir, SortByNulls,
 };
 use pg_query::{Node, NodeEnum};
 
@@ -109,7 +109,7 @@ impl Lowering<'_> {
         each!(keys, SortBy).map(|key| lower(key?)).collect()
     }
 
-    fn inner_select(self, written: &pg::SelectStmt) -> Checked<Box<Select>> {
+    pub fn inner_select(self, written: &pg::SelectStmt) -> Checked<Box<Select>> {
         let select = self.select(written)?;
         refuse_writes(&select.with).map(|()| select)
     }
@@ -124,11 +124,10 @@ impl Lowering<'_> {
         let pg::SelectStmt {
             distinct_clause, into_clause, target_list, from_clause, where_clause, group_clause, having_clause,
             window_clause, values_lists, sort_clause, limit_offset, limit_count, locking_clause, with_clause, all, larg,
-            rarg, op: _, limit_option: _,
-            // It concerns only grouping sets, which are refused.
-            group_distinct: _,
+            rarg, group_distinct, op: _, limit_option: _,
         } = written;
-        refuse(&[(into_clause.is_some(), "SELECT INTO a table")], "Use CREATE TABLE, then INSERT ... SELECT.")?;
+        let is_stray = into_clause.as_deref().is_some_and(|it| !self.into.is_some_and(|own| std::ptr::eq(own, it)));
+        refuse(&[(is_stray, "SELECT INTO a table here")], "Send it as a statement of its own.")?;
         refuse(&[(written.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES")], "Write ONLY.")?;
         let operator = match written.op() {
             SetOperation::SetopUnion => Some(SetOperator::Union),
@@ -146,13 +145,17 @@ impl Lowering<'_> {
         } else {
             // Plain DISTINCT is a list of one empty node.
             let has_keys = distinct_clause.first().is_some_and(|first| first.node.is_some());
+            let (items, from) = (self.items(target_list)?, self.from(from_clause)?);
+            let filter = self.optional(where_clause)?;
+            let (group_by, grouping_sets) = self.group_by(group_clause, *group_distinct)?;
             Select {
                 distinct: !distinct_clause.is_empty(),
                 distinct_on: if has_keys { self.list(distinct_clause)? } else { vec![] },
-                items: self.items(target_list)?,
-                from: self.from(from_clause)?,
-                filter: self.optional(where_clause)?,
-                group_by: self.group_keys(group_clause)?,
+                items,
+                from,
+                filter,
+                group_by,
+                grouping_sets,
                 windows: self.named_windows(window_clause)?,
                 having: self.optional(having_clause)?,
                 ..Select::default()
@@ -168,20 +171,6 @@ impl Lowering<'_> {
         select.locking = locking(locking_clause)?;
         select.with = self.with(with_clause)?;
         Ok(select)
-    }
-
-    /// `GROUP BY (a, b)` is `GROUP BY a, b`.
-    fn group_keys(self, written: &[Node]) -> Checked<Vec<Expr>> {
-        let mut keys = Vec::new();
-        for key in written {
-            match inner(key)? {
-                NodeEnum::RowExpr(row) if row.row_format() == CoercionForm::CoerceImplicitCast => {
-                    keys.extend(self.deeper(1)?.group_keys(&row.args)?)
-                }
-                _ => keys.push(self.expr(key)?),
-            }
-        }
-        Ok(keys)
     }
 
     fn values(self, written: &[Node]) -> Checked<Vec<Vec<Expr>>> {

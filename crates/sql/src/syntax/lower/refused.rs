@@ -15,25 +15,21 @@ const STATEMENTS: &[(&[&str], &str)] = &[
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),
     (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, cursor, max_rows)."),
-    (&["lock"], "Every transaction is serializable without it. SELECT ... FOR UPDATE queues for rows."),
-    (&["merge"], "Use INSERT ... ON CONFLICT."),
     (&["call"], "Make it a function, and SELECT it."),
-    (&["comment", "import", "load", "reassign", "refresh", "security"], "Leave it out."),
+    (&["comment", "import", "load", "reassign", "security"], "Leave it out."),
     // Each of these works as a statement of its own.
     (&["abort", "begin", "close", "commit", "copy", "deallocate", "declare", "discard", "explain", "fetch", "move", "grant",
-        "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "unlisten"],
-        "Only SELECT, INSERT, UPDATE and DELETE can stand in a function or after EXPLAIN."),
+        "refresh", "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "unlisten"],
+        "Only SELECT, INSERT, UPDATE, DELETE and MERGE can stand in a function or after EXPLAIN."),
 ];
 
 /// The words that follow CREATE, ALTER or DROP.
 #[rustfmt::skip]
 const OBJECTS: &[(&[&str], &str)] = &[
-    (&["materialized"], "Use a view, or a table."),
     (&["type", "domain"], "Use a plain type with a CHECK."),
     (&["procedure"], "Use a function."),
     (&["trigger", "rule"], "Write through a function."),
     (&["database"], "There is one database, tidemark."),
-    (&["extension"], "gen_random_uuid(), md5() and sha256() are built in."),
 ];
 
 /// The error for a valid statement that is not handled where it stands. Its first words only choose the wording.
@@ -48,18 +44,18 @@ pub fn statement(text: &str) -> SqlError {
     if !["create", "alter", "drop"].contains(&verb.as_str()) {
         return unsupported(verb.to_uppercase(), hint_in(STATEMENTS, &verb).unwrap_or("Leave it out."));
     }
-    let what = format!("{verb} {object}").to_uppercase();
+    let what = format!("{verb} {object}").to_uppercase().replace("MATERIALIZED", "MATERIALIZED VIEW");
     let other_form = match (verb.as_str(), object.as_str()) {
         ("alter", "table") => alter::ALTER_HINT,
         ("alter", "role" | "user") => role::OPTIONS_HINT,
         ("alter", _) => return unsupported(what, hint_in(OBJECTS, &object).unwrap_or("Drop it, and make it again.")),
-        (_, "table" | "function" | "index" | "unique" | "role" | "user") => {
-            "Send it as a statement of its own, outside any function, and list a table's columns."
+        (_, "table" | "function" | "index" | "unique" | "materialized" | "extension" | "role" | "user") => {
+            "Send it as a statement of its own, outside any function."
         }
         _ => {
             let hint =
                 hint_in(OBJECTS, &object).unwrap_or("The schema has tables, indexes, views, sequences and functions.");
-            return unsupported(what.replace("MATERIALIZED", "MATERIALIZED VIEW"), hint);
+            return unsupported(what, hint);
         }
     };
     unsupported(format!("this use of {what}"), other_form)
@@ -68,12 +64,9 @@ pub fn statement(text: &str) -> SqlError {
 /// The error for a part of a statement that is not handled where it stands.
 pub fn node(written: Option<&NodeEnum>) -> SqlError {
     let (what, hint) = match written {
-        Some(NodeEnum::GroupingSet(_) | NodeEnum::GroupingFunc(_)) => {
-            ("GROUPING SETS, ROLLUP or CUBE", "Join the groupings with UNION ALL.")
-        }
         Some(NodeEnum::RangeTableSample(_)) => ("TABLESAMPLE", "Use WHERE random() < fraction."),
         Some(NodeEnum::CurrentOfExpr(_)) => ("WHERE CURRENT OF", "Name the row by its key."),
-        Some(NodeEnum::MergeStmt(_)) => ("MERGE", "Use INSERT ... ON CONFLICT."),
+        Some(NodeEnum::MergeStmt(_)) => ("MERGE in WITH", "Send it as a statement of its own."),
         Some(other) => {
             let mut kind = Kind(String::new());
             // It fails on purpose, as soon as the node's kind has been written.

@@ -66,7 +66,7 @@ impl Lowering<'_> {
                 Command::Deallocate((!isall).then(|| name.clone()))
             }
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
-            NodeEnum::ConstraintsSetStmt(_) => Command::Engine,
+            NodeEnum::ConstraintsSetStmt(_) | NodeEnum::LockStmt(_) => Command::Engine,
             _ => return Err(refused::statement(self.text)),
         })
     }

@@ -23,6 +23,11 @@ impl Lowering<'_> {
             NodeEnum::CreateSeqStmt(create) => Statement::Schema(self.create_sequence(create)?),
             NodeEnum::AlterSeqStmt(alter) => Statement::Schema(self.alter_sequence(alter)?),
             NodeEnum::ViewStmt(create) => Statement::Schema(self.create_view(create)?),
+            NodeEnum::CreateTableAsStmt(create) => self.create_from(create)?,
+            NodeEnum::SelectStmt(select) if let Some(create) = self.select_into(select)? => create,
+            NodeEnum::RefreshMatViewStmt(refresh) => super::derived::refresh(refresh)?,
+            NodeEnum::LockStmt(lock) => Statement::Lock(objects::lock(lock)?),
+            NodeEnum::CreateExtensionStmt(create) => Statement::Schema(self.create_extension(create)?),
             NodeEnum::CreateSchemaStmt(create) => Statement::Schema(objects::create_schema(create)?),
             NodeEnum::CommentStmt(comment) => Statement::Schema(self.comment(comment)?),
             NodeEnum::ConstraintsSetStmt(set) => objects::set_constraints(set)?,
@@ -61,6 +66,7 @@ impl Lowering<'_> {
             NodeEnum::InsertStmt(insert) => self.insert(insert),
             NodeEnum::UpdateStmt(update) => self.update(update),
             NodeEnum::DeleteStmt(delete) => self.delete(delete),
+            NodeEnum::MergeStmt(merge) => self.merge(merge),
             _ => Err(refused::statement(self.text)),
         }
     }
@@ -71,6 +77,7 @@ impl Lowering<'_> {
         let names = || objects.iter().map(|object| name(items(object)?)).collect::<Checked<_>>();
         Ok(match written.remove_type() {
             ObjectType::ObjectSchema => Schema::DropNamespaces { names: identifiers(objects)?, if_exists, cascade },
+            ObjectType::ObjectExtension => Schema::DropExtensions { names: identifiers(objects)?, if_exists, cascade },
             ObjectType::ObjectFunction => {
                 let functions = each!(objects, ObjectWithArgs).map(|function| super::function::signature(function?));
                 Schema::DropFunctions { functions: functions.collect::<Checked<_>>()?, if_exists, cascade }

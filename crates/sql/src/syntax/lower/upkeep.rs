@@ -34,6 +34,7 @@ pub fn statement(written: &NodeEnum) -> Checked<Option<Statement>> {
             let tag = match alter.objtype() {
                 ObjectType::ObjectSequence => Tag::AlterSequence,
                 ObjectType::ObjectView => Tag::AlterView,
+                ObjectType::ObjectMatview => Tag::AlterMaterializedView,
                 _ => Tag::AlterTable,
             };
             let name = table_name(required(&alter.relation)?)?;

@@ -44,7 +44,7 @@ impl Lowering<'_> {
         self.within(with_clause, Data::Delete(Box::new(delete)))
     }
 
-    fn within(self, with: &Option<pg::WithClause>, write: Data) -> Checked<Data> {
+    pub fn within(self, with: &Option<pg::WithClause>, write: Data) -> Checked<Data> {
         Ok(if with.is_some() { Data::With(self.with(with)?, Box::new(write)) } else { write })
     }
 
@@ -58,7 +58,7 @@ impl Lowering<'_> {
         })
     }
 
-    fn target(self, table: &Option<pg::RangeVar>, returning: &Option<pg::ReturningClause>) -> Checked<Target> {
+    pub fn target(self, table: &Option<pg::RangeVar>, returning: &Option<pg::ReturningClause>) -> Checked<Target> {
         let table = required(table)?;
         let returning = match returning {
             Some(pg::ReturningClause { options, exprs }) => {
@@ -84,7 +84,7 @@ impl Lowering<'_> {
         Ok(OnConflict { arbiter, update })
     }
 
-    fn change(self, written: &[Node], filter: &Option<Box<Node>>) -> Checked<Change> {
+    pub fn change(self, written: &[Node], filter: &Option<Box<Node>>) -> Checked<Change> {
         let mut assignments = Vec::new();
         for assignment in each!(written, ResTarget) {
             let assignment = assignment?;
@@ -113,7 +113,7 @@ impl Lowering<'_> {
     }
 }
 
-fn column_name(written: &pg::ResTarget) -> Checked<String> {
+pub fn column_name(written: &pg::ResTarget) -> Checked<String> {
     match written.indirection.first().map(inner).transpose()? {
         None => Ok(written.name.clone()),
         // No column has fields, so this was most likely meant as `table.column`.

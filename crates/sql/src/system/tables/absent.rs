@@ -31,19 +31,6 @@ pub static TABLES: &[SystemTable] = &[
         rows: none,
     },
     SystemTable {
-        name: "pg_extension",
-        oid: 3079,
-        columns: "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text extconfig:_oid \
-            extcondition:_text",
-        rows: none,
-    },
-    SystemTable {
-        name: "pg_available_extensions",
-        oid: 12081,
-        columns: "name:name default_version:text installed_version:text comment:text",
-        rows: none,
-    },
-    SystemTable {
         name: "pg_trigger",
         oid: 2620,
         columns: "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char tgisinternal:bool \
@@ -76,13 +63,6 @@ pub static TABLES: &[SystemTable] = &[
         oid: 3381,
         columns: "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 stxkeys:int2vector \
             stxkind:_char stxexprs:text",
-        rows: none,
-    },
-    SystemTable {
-        name: "pg_matviews",
-        oid: 12038,
-        columns: "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool ispopulated:bool \
-            definition:text",
         rows: none,
     },
     SystemTable {

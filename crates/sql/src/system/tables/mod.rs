@@ -4,6 +4,7 @@
 mod absent;
 pub mod activity;
 mod cluster;
+mod extensions;
 mod information_schema;
 mod relations;
 mod routines;
@@ -64,8 +65,15 @@ macro_rules! row {
 use row;
 
 static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
-    let of_catalog =
-        [relations::TABLES, types::TABLES, routines::TABLES, cluster::TABLES, activity::TABLES, absent::TABLES];
+    let of_catalog = [
+        relations::TABLES,
+        types::TABLES,
+        routines::TABLES,
+        extensions::TABLES,
+        cluster::TABLES,
+        activity::TABLES,
+        absent::TABLES,
+    ];
     let of_catalog = of_catalog.into_iter().flatten().map(|table| Layout::new(table, CATALOG_SCHEMA));
     of_catalog.chain(information_schema::TABLES.iter().map(|table| Layout::new(table, INFORMATION_SCHEMA))).collect()
 });

@@ -78,7 +78,8 @@ pub static TABLES: &[SystemTable] = &[
             dependencies(objects, rows);
             dependencies_on_keys(objects, rows);
             dependencies_of_texts(objects, rows);
-            dependencies_with_functions(objects, rows)
+            dependencies_with_functions(objects, rows);
+            super::extensions::dependencies(objects, rows)
         },
     },
     SystemTable {
@@ -106,6 +107,13 @@ pub static TABLES: &[SystemTable] = &[
         oid: 12028,
         columns: "schemaname:name viewname:name viewowner:name definition:text",
         rows: view_summaries,
+    },
+    SystemTable {
+        name: "pg_matviews",
+        oid: 12038,
+        columns: "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool ispopulated:bool \
+            definition:text",
+        rows: materialized_view_summaries,
     },
     SystemTable {
         name: "pg_indexes",
@@ -162,14 +170,15 @@ pub static TABLES: &[SystemTable] = &[
 fn classes(objects: &Objects, rows: &mut Rows) {
     for relation in &objects.relations {
         let (method, replica_identity) = match relation.kind {
-            'r' => (HEAP, 'd'),
+            'r' | 'm' => (HEAP, 'd'),
             'i' => (BTREE, 'n'),
             _ => (0, 'n'),
         };
         row!(rows, oid: relation.oid, relname: &relation.name, relnamespace: relation.schema, reltype: relation.row_type,
             relam: method, relfilenode: if relation.kind == 'v' { 0 } else { relation.oid }, relkind: relation.kind,
             relhasindex: relation.has_indexes, relnatts: relation.columns.last().map_or(0, |last| last.number),
-            relchecks: relation.check_count, relhasrules: relation.kind == 'v', relhastriggers: relation.has_foreign_keys,
+            relchecks: relation.check_count, relhasrules: relation.query.is_some(), relispopulated: !relation.is_unpopulated,
+            relhastriggers: relation.has_foreign_keys,
             relreplident: replica_identity,
             relacl: privileges::listed(objects, if relation.kind == 'S' { "s" } else { "r" }, &relation.grants));
     }
@@ -369,6 +378,7 @@ fn rule_oid(view: &Relation) -> u32 {
 }
 
 fn descriptions(objects: &Objects, rows: &mut Rows) {
+    super::extensions::descriptions(objects, rows);
     for (&(oid, column), (class, comment)) in &objects.comments {
         row!(rows, objoid: oid, classoid: *class, objsubid: column, description: comment.as_str());
     }
@@ -385,6 +395,14 @@ fn view_summaries(objects: &Objects, rows: &mut Rows) {
     for view in of_kind(objects, 'v') {
         row!(rows, schemaname: objects.schema_name(view.schema), viewname: &view.name,
             viewowner: &objects.caller.founder, definition: definitions::view(view));
+    }
+}
+
+fn materialized_view_summaries(objects: &Objects, rows: &mut Rows) {
+    for view in of_kind(objects, 'm') {
+        row!(rows, schemaname: objects.schema_name(view.schema), matviewname: &view.name,
+            matviewowner: &objects.caller.founder, hasindexes: view.has_indexes, ispopulated: !view.is_unpopulated,
+            definition: definitions::view(view));
     }
 }
 

@@ -40,6 +40,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
     pub fn before_rows(&mut self, without_index: &[String]) -> anyhow::Result<Made<'backup>> {
         let (manifest, mut made) = (self.manifest, Made { tables: Vec::new(), indexes: Vec::new() });
         self.in_any_order("schema", manifest.definitions("schema"), "")?;
+        self.in_any_order("extension", manifest.definitions("extension"), "")?;
         for table in &manifest.tables {
             let object = format!("table {}, with its {} rows in {}", table.name, table.rows, table.file);
             let close = format!("; {}", table.closing_statement(true));

@@ -32,7 +32,7 @@ pub enum Kind {
         /// By column, but for arrays.
         types: BTreeMap<String, ColumnType>,
     },
-    /// It runs after them: a foreign key, a constraint that is NOT VALID, or a comment, which may be on either.
+    /// It runs after them: a foreign key, a constraint that is NOT VALID, a comment, which may be on either, or a refresh.
     Late(Option<ForeignKey>),
     /// A call of `setval`.
     Counter { sequence: String, value: i64, is_called: bool },
@@ -203,7 +203,7 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
             types: create.table_elts.iter().filter_map(column_and_type).collect(),
         },
         NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
-        NodeEnum::CommentStmt(_) => Kind::Late(None),
+        NodeEnum::CommentStmt(_) | NodeEnum::RefreshMatViewStmt(_) => Kind::Late(None),
         NodeEnum::SelectStmt(select) => kind_of_call(select).context("pg_dump writes no such query")?,
         NodeEnum::InsertStmt(_) => bail!("the rows must be in COPY's format; dump again without --inserts"),
         NodeEnum::DropStmt(_) => bail!("an import drops nothing; dump again without --clean"),

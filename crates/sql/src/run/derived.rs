@@ -1,0 +1,51 @@
+//! Runs the statements that fill a table from a query.
+
+use super::{ALL, Buffer, Machine};
+use crate::catalog::{Catalog, written_name};
+use crate::error::Result;
+use crate::plan::{CreateFrom, Refresh};
+use crate::{Caller, Tag, ddl};
+
+impl Machine<'_> {
+    /// The query runs first, so that it sees the catalog as it was.
+    #[inline(never)]
+    pub fn create_from(&mut self, CreateFrom { table, columns, query }: &CreateFrom) -> Result<Tag> {
+        let name =
+            self.define(|statement, catalog| ddl::free_name(&table.name, table.if_not_exists, statement, catalog))?;
+        let Some(name) = name else { return Ok(Tag::CreateTableAs) };
+        let mut rows = Buffer::new(self.memory);
+        if table.with_data {
+            self.data(query, ALL, &mut |_, row| rows.push(row))?;
+        }
+        self.define(|statement, catalog| ddl::create_derived(&name, table, columns, statement, catalog))?;
+        let values = Vec::from_iter((1..=columns.len()).map(|number| format!("${number}"))).join(", ");
+        let values = if columns.is_empty() { "DEFAULT VALUES".to_owned() } else { format!("VALUES ({values})") };
+        let insert = format!("INSERT INTO {} {values}", written_name(&name));
+        let types = Vec::from_iter(columns.iter().map(|column| column.of));
+        self.settle()?;
+        self.engine().execute_many(&insert, &types, &rows.rows, Caller::default(), self.context, self.access)?;
+        Ok(if table.with_data { Tag::Select(rows.rows.len() as u64) } else { Tag::CreateTableAs })
+    }
+
+    #[inline(never)]
+    pub fn refresh(&mut self, Refresh { view, was_populated, delete, insert }: &Refresh) -> Result<Tag> {
+        self.require_no_offset(None)?;
+        if *was_populated {
+            self.data(delete, ALL, &mut |_, _| Ok(()))?;
+        }
+        let count = insert.as_ref().map(|insert| self.data(insert, ALL, &mut |_, _| Ok(()))).transpose()?;
+        if count.is_some() != *was_populated {
+            Catalog::new(self.access).change_table(view, |table| table.is_populated = Some(count.is_some()))?;
+        }
+        Ok(Tag::Refresh(count.unwrap_or_default()))
+    }
+
+    /// Changes the catalog.
+    fn define<T>(&mut self, change: impl FnOnce(&mut ddl::Statement, &mut Catalog) -> Result<T>) -> Result<T> {
+        self.require_no_offset(None)?;
+        let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), self);
+        let statement = &mut ddl::Statement { engine, context, notices, unvalidated };
+        let catalog = &mut statement.catalog(*access);
+        change(statement, catalog)
+    }
+}
