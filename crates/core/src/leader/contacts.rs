@@ -8,6 +8,7 @@ mod interest;
 mod pings;
 mod proof;
 mod questions;
+mod silence;
 mod time_lead;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -60,6 +61,8 @@ struct Contact {
     /// When an echo last ended a silence.
     returned_at: Moment,
     round_trip: Option<Duration>,
+    /// By how much its latest ping took longer than is allowed for. See [`silence`].
+    excess: Duration,
     clock_offset: ClockOffset,
     time_lead: TimeLead,
     visible_through: Tick,
@@ -378,17 +381,6 @@ impl Contacts {
         self.sites.get(&site).is_some_and(|contact| contact.is_active(now))
     }
 
-    /// Whether `site` is known to be unreachable, in one direction or the other.
-    pub fn is_silent(&self, now: Moment, site: SiteId) -> bool {
-        self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, self.context.tuning.timeouts.silence))
-    }
-
-    /// Whether it is, or has been at any time after `moment`.
-    pub fn has_been_silent(&self, now: Moment, moment: Moment, site: SiteId) -> bool {
-        let silence = self.context.tuning.timeouts.silence;
-        self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, silence) || contact.returned_at > moment)
-    }
-
     /// Whether `site` is so far away that no hold at a tide would last until its answer. Waiting for it, or lengthening
     /// the period for it, would only spread its trouble to healthy sites.
     pub fn is_too_slow(&self, site: SiteId) -> bool {
@@ -457,7 +449,8 @@ impl Contacts {
     /// Where a message for the leader of `site` should go: to all its nodes, unless one has lately been heard to lead.
     pub fn addresses(&self, now: Moment, site: SiteId) -> impl Iterator<Item = NodeId> {
         let heard = self.sites.get(&site).and_then(|contact| contact.heard.as_ref());
-        let current = heard.filter(|heard| now.since(heard.at) < 4 * self.context.tuning.timeouts.heartbeat);
+        let quiet_max = 4 * self.context.tuning.timeouts.heartbeat + self.slack(site) / 4;
+        let current = heard.filter(|heard| now.since(heard.at) < quiet_max);
         self.context.placement().nodes(site).filter(move |&node| current.is_none_or(|heard| heard.leader == node))
     }
 
@@ -469,9 +462,5 @@ impl Contacts {
 impl Contact {
     fn is_active(&self, now: Moment) -> bool {
         now < self.needed_until.max(self.wanted_until)
-    }
-
-    fn is_silent(&self, now: Moment, silence: Duration) -> bool {
-        now < self.needed_until && now.since(self.answered_at) >= silence
     }
 }

@@ -51,7 +51,7 @@ impl Outlook<'_> {
         let is_carried =
             || self.pending.frontier.carried_mark(self.context.placement(), limit.writer) >= Some(self.tick);
         let is_followed = limit.fence.is_none() && limit.lane == Lane::Early && !is_carried();
-        let has_stalled = !is_followed && self.contacts.is_silent(self.now, limit.writer)
+        let has_stalled = !is_followed && self.contacts.is_lost(self.now, limit.writer)
             || limit.fence.is_none() && self.clocks.has_given_up_on(self.now, self.time, limit.writer);
         has_stalled.then(|| limit.refusal(self.time_of(transaction)))
     }
@@ -111,7 +111,7 @@ impl Outlook<'_> {
     /// The refusal, if any of `peers` has been out of reach at some time after `since`.
     pub fn lost_among(&self, peers: &[SiteId], since: Moment) -> Option<Refusal> {
         let is_lost =
-            |&peer: &SiteId| self.contacts.has_been_silent(self.now, since, peer) || self.sender.is_reseeding(peer);
+            |&peer: &SiteId| self.contacts.has_been_lost(self.now, since, peer) || self.sender.is_reseeding(peer);
         peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
     }
 
@@ -119,7 +119,7 @@ impl Outlook<'_> {
     pub fn lost_witnesses(&self) -> Option<Refusal> {
         let panel = self.pending.frontier.own.panel.as_ref()?;
         let is_lost = |&it: &SiteId| {
-            !self.pending.has_site(it) || self.contacts.is_silent(self.now, it) || self.sender.is_reseeding(it)
+            !self.pending.has_site(it) || self.contacts.is_lost(self.now, it) || self.sender.is_reseeding(it)
         };
         let lost = || panel.witnesses.iter().copied().filter(is_lost);
         let blamed = || lost().find(|&it| self.pending.has_site(it)).unwrap_or(self.site);

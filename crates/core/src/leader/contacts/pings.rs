@@ -96,6 +96,7 @@ impl Contacts {
         let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
         let assured_for = self.context.tuning.timeouts.assurance();
         let usual_gap = self.context.tuning.timeouts.heartbeat * 5 / 2;
+        let was_lost = self.is_lost(now, from.site);
         let contact = self.sites.entry(from.site).or_default();
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now);
         if reply.is_some_and(|reply| contact.has_gone_back(ping, reply, silence)) {
@@ -126,6 +127,7 @@ impl Contacts {
         }
         let reply = reply?;
         let (echo, held) = reply.echo;
+        self.note_line(now, from.site, reply.echo, was_lost);
         self.note_proof(now, from.site, reply.echo, reply.doubt);
         self.note_answered(now, from.site, ping, reply);
         let planned = self.context.plan.round_trip(self.context.site, from.site);
@@ -134,9 +136,6 @@ impl Contacts {
             contact.assurances.received = Some((assurance.clone(), echo + assured_for - reply.doubt));
         }
         if echo > contact.echo {
-            if contact.is_silent(now, silence) {
-                contact.returned_at = now;
-            }
             (contact.echo, contact.answered_at) = (echo, now);
             let round_trip = now.since(echo).saturating_sub(held);
             contact.round_trip = Some(round_trip);
@@ -210,7 +209,7 @@ impl Contacts {
                 is_time_provisional: host.time.is_provisional().then_some(true),
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.
-            let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 3 * heartbeat);
+            let current = contact.heard.as_ref().filter(|it| now.since(it.at) < 3 * heartbeat + contact.slack() / 4);
             let nodes =
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
             host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(Box::new(ping.clone())))));
@@ -247,12 +246,13 @@ impl Contacts {
 impl Contact {
     /// A write needs proof from within [`crate::tuning::Timeouts::silence`]. That is already a round trip old when it comes, has
     /// waited for a ping at each end, and must leave a beat for the other site's doubt. Both ends see the same round trip.
+    /// What a slow line adds to that is allowed for, and more pings would only slow it further.
     fn ping_interval(&self, now: Moment, tuning: &Tuning) -> Duration {
         let (heartbeat, silence) = (tuning.timeouts.heartbeat, tuning.timeouts.silence);
         let is_busy = self.is_busy(now) || self.is_hurried;
         let most = if is_busy { heartbeat } else { 2 * heartbeat };
         let needs_proof = (self.is_eager || is_busy) && !self.is_silent(now, silence);
-        let round_trip = self.round_trip.filter(|_| needs_proof).unwrap_or_default();
+        let round_trip = self.round_trip.filter(|_| needs_proof).unwrap_or_default().saturating_sub(self.excess);
         (silence.saturating_sub(round_trip + heartbeat) / 2).clamp(heartbeat / 4, most)
     }
 

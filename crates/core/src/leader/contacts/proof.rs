@@ -10,9 +10,6 @@ use tidemark_base::{Moment, SiteId};
 
 use super::Contacts;
 
-/// A round trip of up to this, or up to the plan's, is within [`crate::tuning::Timeouts::silence`] as it is.
-const ROUND_TRIP_ALLOWED: Duration = Duration::from_millis(150);
-
 impl Contacts {
     /// Whether a ping sent to `site` shortly before `moment`, or since, has been answered for a majority.
     pub fn was_reachable_at(&self, moment: Moment, site: SiteId) -> bool {
@@ -34,7 +31,7 @@ impl Contacts {
 
     /// `site` has answered the ping that was `sent` then, after holding it for so long. See [`tidemark_wire::message::Reply::doubt`].
     pub(super) fn note_proof(&mut self, now: Moment, site: SiteId, (sent, held): (Moment, Duration), doubt: Duration) {
-        let usual = ROUND_TRIP_ALLOWED.max(self.context.plan.round_trip(self.context.site, site));
+        let usual = self.usual_round_trip(site);
         let (woke_at, contact) = (self.woke_at, self.contact(site));
         // One late answer shows nothing. Nor does any that lay here while this node was not running.
         let last = contact.round_trip.filter(|_| sent > contact.echo && sent > woke_at).unwrap_or_default();

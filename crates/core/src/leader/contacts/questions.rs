@@ -14,7 +14,7 @@ use super::{Answered, Contacts};
 use crate::Term;
 use crate::site::Frontier;
 
-/// The transactions that come within this time share a question.
+/// The transactions that come within this time share a question. On a slow line it is longer.
 const INTERVAL: Duration = Duration::from_millis(5);
 
 impl Contacts {
@@ -28,7 +28,7 @@ impl Contacts {
     pub fn ask(&mut self, now: Moment, writer: SiteId, moment: Moment) {
         let asked_at = self.watch(now, writer).questions.asked_at;
         if asked_at < moment {
-            self.unasked.insert(writer, asked_at + INTERVAL);
+            self.unasked.insert(writer, asked_at + INTERVAL + self.slack(writer) / 40);
         }
     }
 
