@@ -17,7 +17,7 @@ use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
 use crate::load::LoadMeter;
 use crate::mailbox::{Event, Mailbox, NextTurn};
-use crate::peer::{Arrival, Injector, Network, Switchboard};
+use crate::peer::{Arrival, Injector, Network, Switchboard, Urgency};
 use crate::poller::Token;
 use crate::recorder::{self, Recorder};
 use crate::{DiskStatus, clock};
@@ -270,7 +270,10 @@ impl Driver {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Send { to, message } => self.services.network.send(clock::now(), to, &message),
+            Output::Send { to, message } => {
+                let urgency = if message.may_overtake() { Urgency::MayOvertake } else { Urgency::InOrder };
+                self.services.network.send(clock::now(), to, &message, urgency)
+            }
             Output::WriteLog(write) => self.log_writes.push(write),
             Output::Apply(apply) => {
                 let answers = apply.outcomes.into_iter().map(|(ticket, outcome)| (self.reply_to(ticket), outcome));

@@ -1,11 +1,14 @@
 //! A frame is its payload's length and CRC-32, four little-endian bytes each, and then the payload, encoded.
-//! The handshake has settled the version.
+//! The handshake has settled the version. Between programs that know format 12, a [`Slice`] may stand in a frame's place.
 
 use std::io::{self, ErrorKind, Read};
 
 use tidemark_base::encoding::{self, Decodable, Encodable};
 
 const HEADER_BYTES: usize = 8;
+const SLICE_BIT: u32 = 1 << 31;
+/// As much as TLS puts in one record. The kernel is to keep no more than this unsent.
+pub const SLICE_BYTES: usize = 16 << 10;
 /// The largest request that a gateway forwards, with room to spare. All other messages are far smaller.
 const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 /// From this size on, one copy of a payload costs less than a copy of each key and value in it.
@@ -19,6 +22,35 @@ const OTHER_SITE_PAYLOAD_BYTES_MAX: usize = 64 << 20;
 pub enum Source {
     OwnSite,
     OtherSite,
+}
+
+/// A stretch of other frames: see `bulk.rs`. Its header has its length with [`SLICE_BIT`] set, and then what it expands to, or zero.
+pub struct Slice<'a> {
+    pub bytes: &'a [u8],
+    /// If it is compressed.
+    pub plain_length: Option<usize>,
+}
+
+impl<'a> Slice<'a> {
+    pub fn append(&self, buffer: &mut Vec<u8>) {
+        buffer.extend((self.bytes.len() as u32 | SLICE_BIT).to_le_bytes());
+        buffer.extend((self.plain_length.unwrap_or(0) as u32).to_le_bytes());
+        buffer.extend_from_slice(self.bytes);
+    }
+
+    /// Whether `bytes` begin with one.
+    pub fn is_first(bytes: &[u8]) -> bool {
+        bytes.first_chunk().is_some_and(|length| u32::from_le_bytes(*length) & SLICE_BIT != 0)
+    }
+
+    /// As [`parse`].
+    pub fn parse(bytes: &'a [u8]) -> io::Result<Option<(Self, usize)>> {
+        let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+        let header = u64::from_le_bytes(*header);
+        let length = check_length((header as u32 ^ SLICE_BIT) as usize, SLICE_BYTES)?;
+        let plain_length = Some((header >> 32) as usize).filter(|&length| length > 0);
+        Ok(rest.get(..length).map(|bytes| (Self { bytes, plain_length }, HEADER_BYTES + length)))
+    }
 }
 
 /// Leaves `buffer` as it was if the value is too large for any peer to take.
@@ -93,7 +125,7 @@ fn no_message(error: encoding::Error) -> io::Error {
     invalid(format!("a frame holds no message: {error}"))
 }
 
-fn invalid(reason: String) -> io::Error {
+pub fn invalid(reason: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, reason)
 }
 

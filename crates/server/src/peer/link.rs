@@ -6,12 +6,14 @@ use std::time::Duration;
 use tidemark_base::Moment;
 use tidemark_base::repair::{Backoff, Budget};
 
+use super::Urgency;
 use crate::poller::Token;
 
 /// It stays short, since a port that has just returned should not wait. What bounds the dials is the budget for all links together.
 const REDIALS: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(280));
 /// A frame that has waited this long for a connection has been sent again since, if it still matters.
 const WAIT_MAX: Duration = Duration::from_millis(1500);
+const URGENT_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// A call that brings nothing for this long after it was first sent on is not to be relied on. Until then silence is no sign: most
 /// connections between sites are only kept ready.
@@ -31,7 +33,7 @@ pub struct Link {
     redial_at: Moment,
     backoff: Backoff,
     /// Frames that wait for an injected delay or for a connection, each with the moment from which its delay counts.
-    held: VecDeque<(Moment, Vec<u8>)>,
+    held: VecDeque<(Moment, Vec<u8>, Urgency)>,
     held_bytes: usize,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -67,23 +69,28 @@ impl Link {
         self.held_bytes
     }
 
-    pub fn hold(&mut self, sent: Moment, frame: Vec<u8>) {
+    pub fn hold(&mut self, sent: Moment, frame: Vec<u8>, urgency: Urgency) {
+        // Old pings would only take the room that a new connection has.
+        if self.sending.is_none() && urgency == Urgency::MayOvertake {
+            self.held.retain(|(at, _, urgency)| *urgency == Urgency::InOrder || sent.since(*at) < URGENT_WAIT_MAX);
+            self.held_bytes = self.held.iter().map(|(_, frame, _)| frame.len()).sum();
+        }
         self.held_bytes += frame.len();
-        self.held.push_back((sent, frame));
+        self.held.push_back((sent, frame, urgency));
     }
 
     /// When the first held frame may go. The delay is not fixed when a frame is sent, so that ending a long one
     /// takes effect at once.
     pub fn release_at(&self, delay: Duration) -> Option<Moment> {
-        let &(sent, _) = self.held.front()?;
+        let &(sent, ..) = self.held.front()?;
         Some(if delay.is_zero() { sent } else { Moment((sent + delay).0.next_multiple_of(RELEASE_GRID)) })
     }
 
-    pub fn release(&mut self, now: Moment, delay: Duration) -> Option<Vec<u8>> {
+    pub fn release(&mut self, now: Moment, delay: Duration) -> Option<(Vec<u8>, Urgency)> {
         self.release_at(delay).filter(|&due| due <= now)?;
-        let (_, frame) = self.held.pop_front()?;
+        let (_, frame, urgency) = self.held.pop_front()?;
         self.held_bytes -= frame.len();
-        Some(frame)
+        Some((frame, urgency))
     }
 
     /// While there is no connection. A dial may take long, and the line that it finds may be thin.
@@ -95,7 +102,7 @@ impl Link {
 
     /// The thin line for which frames were queueing is thin no more.
     pub fn stop_queueing(&mut self, now: Moment) {
-        self.held.iter_mut().for_each(|(sent, _)| *sent = now.min(*sent));
+        self.held.iter_mut().for_each(|(sent, ..)| *sent = now.min(*sent));
     }
 
     /// Returns how many frames there were.

@@ -23,7 +23,7 @@ use super::connection::Connection;
 use super::frame::{self, Source};
 use super::link::Link;
 use super::sockets::Sockets;
-use super::{LinkFaults, Process, Wire};
+use super::{LinkFaults, Process, Urgency, Wire};
 use crate::config::Config;
 use crate::poller::{Poller, Token};
 use crate::secrets::random_bytes;
@@ -149,7 +149,7 @@ impl Network {
     }
 
     /// Nothing leaves before the next [`Network::flush`].
-    pub fn send(&mut self, now: Moment, to: NodeId, message: &impl Encodable) {
+    pub fn send(&mut self, now: Moment, to: NodeId, message: &impl Encodable, urgency: Urgency) {
         if self.faults.cuts_to(to) {
             return;
         }
@@ -170,7 +170,7 @@ impl Network {
             Some(connection)
                 if sent + self.faults.delay(to) == now && link.held_bytes() == 0 && thin_line.is_none() =>
             {
-                frame::append(message, connection.output())
+                connection.push(message, urgency)
             }
             _ => {
                 let mut frame = Vec::new();
@@ -180,7 +180,7 @@ impl Network {
                         *free_at = now.max(*free_at) + Duration::from_micros(8000 * frame.len() as u64 / kbit);
                         *free_at
                     });
-                    link.hold(crossed + sent.since(now), frame)
+                    link.hold(crossed + sent.since(now), frame, urgency)
                 })
             }
         };
@@ -218,8 +218,8 @@ impl Network {
                 dial(peer);
             }
             if let Some(connection) = link.sending.and_then(|token| self.connections.get_mut(&token)) {
-                while let Some(frame) = link.release(now, delay) {
-                    connection.push_frame(frame);
+                while let Some((frame, urgency)) = link.release(now, delay) {
+                    connection.push_frame(frame, urgency);
                 }
             } else {
                 link.drop_stale(now, delay);

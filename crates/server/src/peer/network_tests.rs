@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::bytes::ByteVec;
-use tidemark_base::{Moment, NodeId};
+use tidemark_base::{Format, Moment, NodeId};
 
+use super::Urgency::{InOrder, MayOvertake};
 use super::handshake::{Handshake, Purpose};
 use super::{Arrival, LinkFaults, Network, Wire};
 use crate::config::Config;
@@ -33,7 +34,7 @@ impl End {
     }
 
     fn send(&mut self, now: Moment, to: &End, text: &str) {
-        self.network.send(now, to.node, &ByteVec::from(text.as_bytes().to_vec()));
+        self.network.send(now, to.node, &ByteVec::from(text.as_bytes().to_vec()), InOrder);
         self.flush(now);
     }
 
@@ -182,14 +183,14 @@ fn a_death_is_reported_within_the_site_unless_a_cut_hides_it() {
 #[test]
 fn a_peer_is_dialed_once_and_again_only_after_a_rest() {
     let (mut near, mut far) = (End::new("A-1"), End::new("A-2"));
-    near.network.send(at(0), far.node, &ByteVec::from(b"lost with the dial".to_vec()));
+    near.network.send(at(0), far.node, &ByteVec::from(b"lost with the dial".to_vec()), InOrder);
     assert_eq!(near.flush(at(0)), [far.node]);
     assert_eq!(near.flush(at(1)), []);
     near.network.dial_failed(at(1), far.node);
-    near.network.send(at(2), far.node, &ByteVec::from(b"lost in the rest".to_vec()));
+    near.network.send(at(2), far.node, &ByteVec::from(b"lost in the rest".to_vec()), InOrder);
     assert_eq!(near.flush(at(2)), []);
 
-    near.network.send(at(999), far.node, &ByteVec::from(b"kept".to_vec()));
+    near.network.send(at(999), far.node, &ByteVec::from(b"kept".to_vec()), InOrder);
     assert_eq!(near.flush(at(999)), [far.node]);
     join(&mut near, &mut far);
     near.flush(at(1000));
@@ -202,7 +203,7 @@ fn a_thousand_unreachable_nodes_are_redialed_within_one_budget_and_each_in_its_t
     let far = Vec::from_iter((2..1002).map(|site| NodeId { site: tidemark_base::SiteId(site), member: 0 }));
     let mut dials = std::collections::BTreeMap::<NodeId, usize>::new();
     for now in (0..20_000).step_by(100).map(at) {
-        far.iter().chain([&member]).for_each(|&peer| near.network.send(now, peer, &ByteVec::from(vec![])));
+        far.iter().chain([&member]).for_each(|&peer| near.network.send(now, peer, &ByteVec::from(vec![]), InOrder));
         for peer in near.flush(now) {
             *dials.entry(peer).or_default() += 1;
             near.network.dial_failed(now, peer);
@@ -298,7 +299,7 @@ fn a_peer_is_dialed_while_its_call_stays_silent_and_not_once_it_has_spoken() {
 fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
     let (mut near, mut far) = joined("A-1", "A-2");
     let huge = ByteVec::from(vec![7; near.config.memory.peer_queue_bytes()]);
-    near.network.send(at(0), far.node, &huge);
+    near.network.send(at(0), far.node, &huge, InOrder);
     near.send(at(0), &far, "no room");
     assert_eq!(near.network.status()[0].messages_dropped, 1);
 
@@ -309,6 +310,28 @@ fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
         far.network.receive(&mut arrivals);
     }
     assert!(arrivals == [Arrival::Message { from: near.node, message: huge }]);
+}
+
+#[test]
+fn only_what_is_urgent_passes_a_large_message_and_only_between_programs_that_know_format_12() {
+    let large = ByteVec::from(Vec::from_iter((0..3_000_000u32).map(|it| ((it % 251) ^ (it >> 9)) as u8)));
+    let [small, ping] = [b"small", b"ping!"].map(|it| ByteVec::from(it.to_vec()));
+    for (format, expected) in [(Format::TWELVE, [&ping, &large, &small]), (Format::ELEVEN, [&large, &small, &ping])] {
+        let (mut near, mut far, (one, other)) = (End::new("A-1"), End::new("B-1"), socket_pair());
+        near.network.connected(far.node, Wire::plain(one).greeted_by(None, format));
+        far.network.connected(near.node, Wire::plain(other).greeted_by(None, format));
+        near.network.send(at(0), far.node, &large, InOrder);
+        near.flush(at(0));
+        near.network.send(at(0), far.node, &small, InOrder);
+        near.network.send(at(0), far.node, &ping, MayOvertake);
+        let mut arrivals = Vec::new();
+        while arrivals.len() < 3 {
+            near.flush(at(0));
+            far.network.sleep(Duration::from_millis(1));
+            far.network.receive(&mut arrivals);
+        }
+        assert!(arrivals == expected.map(|it| Arrival::Message { from: near.node, message: it.clone() }), "{format}");
+    }
 }
 
 #[test]
@@ -371,7 +394,7 @@ async fn messages_of_any_size_get_through_tls_and_a_death_is_still_noticed() {
     far.network.connected(near.node, answered.unwrap());
     let messages =
         [0, 1, 16_384, 8 << 20, 5].map(|size| ByteVec::from(Vec::from_iter((0..size).map(|at: u32| (at % 251) as u8))));
-    messages.iter().for_each(|message| near.network.send(at(0), far.node, message));
+    messages.iter().for_each(|message| near.network.send(at(0), far.node, message, InOrder));
     let mut arrivals = Vec::new();
     while arrivals.len() < messages.len() {
         near.flush(at(0));

@@ -229,7 +229,8 @@ impl Switchboard {
                 self.handshake.call(socket, peer, purpose).await
             };
             let mut wire = timeout(HANDSHAKE_MAX, call).await.context("it does not say who it is")??;
-            wire.round_trip = self.round_trip(peer, knocked.min(began.elapsed() / 2));
+            wire.line_round_trip = knocked.min(began.elapsed() / 2).min(ROUND_TRIP_MAX);
+            wire.round_trip = self.round_trip(peer, wire.line_round_trip);
             Ok(wire)
         };
         let connected: anyhow::Result<Wire> = timeout(limit, connect).await.context("it does not answer")?;

@@ -32,6 +32,8 @@ pub struct Wire {
     pub process: Option<Process>,
     /// As the handshake has shown it, or as planned if that is longer.
     pub round_trip: Duration,
+    /// If this end has dialed: as the peer's kernel has shown it, which neither a busy peer nor the plan lengthens.
+    pub line_round_trip: Duration,
     tls: Option<Box<rustls::Connection>>,
     /// Room for one read. rustls would ask the socket for 4 KiB at a time.
     encrypted: Vec<u8>,
@@ -40,7 +42,15 @@ pub struct Wire {
 impl Wire {
     pub fn plain(socket: TcpStream) -> Self {
         let (newest_format, round_trip) = (Formats::KNOWN.oldest, Duration::ZERO);
-        Self { socket, newest_format, process: None, round_trip, tls: None, encrypted: Vec::new() }
+        Self {
+            socket,
+            newest_format,
+            process: None,
+            round_trip,
+            line_round_trip: round_trip,
+            tls: None,
+            encrypted: Vec::new(),
+        }
     }
 
     pub fn encrypted(stream: TlsStream<tokio::net::TcpStream>) -> io::Result<Self> {
