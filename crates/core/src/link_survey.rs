@@ -206,7 +206,10 @@ impl LinkSurvey {
         let mut winners = Vec::new();
         for (member, mut report) in reports.into_iter().filter(|_| is_consecutive) {
             let mut own = self.own.clone();
-            for (&site, link) in &mut report.links {
+            for (&site, link) in report.links.iter_mut().filter(|it| self.context.placement().has_site(*it.0)) {
+                // Where the line is long for all members, TCP may hold up a connection that has traffic by whole round trips.
+                let excess = link.round_trip.saturating_sub(self.context.plan.round_trip(self.node.site, site));
+                link.noise = link.noise.max(Some(excess).filter(|&it| it > ROUND));
                 if answering.contains(&site) {
                     own.links.entry(site).or_insert(*link).reaches_leader |= link.reaches_leader;
                 }
@@ -324,31 +327,38 @@ fn rounds_of_noise(report: &Report, leader: &Report) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_base::repair::ROUND_TRIP_MAX;
     use tidemark_base::{Placement, PlacementSpec};
 
     use super::*;
     use crate::context::testing::context_at;
 
-    /// After how many rounds a leader hands over whose echoes take 240 ms, where a follower's take 40.
-    fn rounds_until_handover(delay_from_overload: u64) -> Option<u32> {
+    /// After how many rounds a leader hands over whose echoes take so many ms, where a follower's take so many.
+    fn rounds_until_handover([own, followers]: [u64; 2], delay_from_overload: u64) -> Option<u32> {
         let sites = [("A".into(), 3), ("B".into(), 1)].into();
         let context = context_at("A", Placement::new(PlacementSpec { sites, ..PlacementSpec::default() }));
         let (node, millis) = (|site, member| NodeId { site: SiteId(site), member }, Duration::from_millis);
         let (mut survey, outputs) = (LinkSurvey::new(context, node(0, 0)), &mut Vec::new());
         (0..40).find(|&round| {
-            let sent = Moment(0) + ROUND * round;
+            let sent = Moment(0) + ROUND_TRIP_MAX * 9 + ROUND * round;
             let troubles = || Troubles { sites: [SiteId(1)].into(), ..Troubles::default() };
             let better = survey.lead(sent, millis(delay_from_overload), troubles, outputs);
-            let links = [(SiteId(1), Link { reaches_leader: true, round_trip: millis(40), noise: None })].into();
+            let links = [(SiteId(1), Link { reaches_leader: true, round_trip: millis(followers), noise: None })].into();
             let report = SurveyMessage::Report(Report { links, was_lately_slow: false });
             survey.handle(sent, node(0, 1), report, true, outputs);
-            survey.handle(sent + millis(240), node(1, 0), SurveyMessage::Echo { sent, is_leader: true }, true, outputs);
+            let echo = SurveyMessage::Echo { sent: sent + millis(240) - millis(own), is_leader: true };
+            survey.handle(sent + millis(240), node(1, 0), echo, true, outputs);
             !better.is_empty()
         })
     }
 
     #[test]
     fn a_leader_that_is_slow_from_its_own_work_first_has_time_to_shed_that() {
-        assert_eq!([0, 10, 70].map(rounds_until_handover), [Some(3), Some(3), Some(20)]);
+        assert_eq!([0, 10, 70].map(|delay| rounds_until_handover([240, 40], delay)), [Some(3), Some(3), Some(20)]);
+    }
+
+    #[test]
+    fn on_a_line_that_is_long_for_every_member_a_leader_may_be_a_round_trip_slower() {
+        assert_eq!([3000, 6000].map(|own| rounds_until_handover([own, 1500], 0)), [None, Some(3)]);
     }
 }

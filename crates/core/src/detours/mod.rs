@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::repair::{Budget, Range, is_far_slower};
+use tidemark_base::repair::{Budget, ROUND_TRIP_MAX, Range, is_far_slower};
 use tidemark_base::{Format, Moment, NodeId, SiteId};
 use tidemark_wire::detour::{Cargo, Detoured};
 use tidemark_wire::message::Body;
@@ -103,7 +103,7 @@ impl Link {
     /// For how long it must be quiet to seem down.
     fn quiet(&self, now: Moment, timeouts: &Timeouts) -> Duration {
         let noise = if self.lapses.left(now) == 0 { self.gaps.most() * 3 / 2 } else { Duration::ZERO };
-        noise.max(usual_quiet(timeouts) + 2 * self.excess).min(2 * timeouts.silence)
+        noise.max(usual_quiet(timeouts) + 2 * self.excess).min(2 * timeouts.silence + self.excess.min(ROUND_TRIP_MAX))
     }
 
     /// Whether the line itself is bad, which no way through other sites would mend.

@@ -17,6 +17,8 @@ const MARGIN: Duration = Duration::from_millis(250);
 /// All of a returning port's writers begin with this at once, on one line.
 const WINDOW_BYTES_MIN: usize = 8 << 10;
 const BURST_BYTES: usize = 96 << 10;
+/// Of a line that has yet to show more.
+const BYTES_PER_SECOND_MIN: usize = 64 << 10;
 /// How long a measurement counts, and a line is taken to be full after it last held the stream back.
 const MEMORY: Duration = Duration::from_millis(1500);
 
@@ -92,10 +94,12 @@ impl Pace {
         let is_clear = self.last_round_trip < self.round_trip + QUEUE / 3;
         let proven =
             self.carried_in(now, self.round_trip + if is_clear { QUEUE.max(self.round_trip / 2) } else { QUEUE });
+        // Growing takes round trips, so a long line begins with more. It is the same share of the same line.
+        let least = WINDOW_BYTES_MIN * (self.round_trip.div_duration_f32(MARGIN) as usize).max(1);
         match () {
             () if self.is_probing => WINDOW_BYTES_MIN,
-            () if self.returned_at.is_some() => proven.clamp(WINDOW_BYTES_MIN, BURST_BYTES),
-            () if self.is_full(now) => proven.max(WINDOW_BYTES_MIN),
+            () if self.returned_at.is_some() => proven.clamp(least, BURST_BYTES),
+            () if self.is_full(now) => proven.max(least),
             () if now < self.held_until => proven.max(BURST_BYTES),
             () => self.carried_in(now, self.round_trip + MARGIN).max(proven).max(BURST_BYTES),
         }
@@ -104,6 +108,11 @@ impl Pace {
     fn carried_in(&self, now: Moment, time: Duration) -> usize {
         let is_known = !self.flights.is_empty() || now.since(self.delivered.1) < MEMORY || self.returned_at.is_some();
         if is_known { (self.rates.most() as f64 * time.as_secs_f64()) as usize } else { 0 }
+    }
+
+    /// How long the line may take to carry this much.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / (self.rates.most() / 2).max(BYTES_PER_SECOND_MIN) as f64)
     }
 
     /// The most to send in one message. The holder hears nothing while that is arriving, and may then take the line for cut.
@@ -119,6 +128,11 @@ impl Pace {
     /// Whether this stream is itself what makes the line slow.
     pub fn fills_line(&self, now: Moment) -> bool {
         now < self.filled_until
+    }
+
+    /// For how long reports may stop before the holder is taken to have been away. On a long line TCP brings them in bursts.
+    pub fn pause_max(&self, silence: Duration) -> Duration {
+        silence.max(self.round_trip * 3 / 2)
     }
 
     /// There was something to send, and no room.

@@ -9,10 +9,13 @@
 
 use std::time::Duration;
 
+use tidemark_base::repair::Backoff;
 use tidemark_base::{Moment, SiteId, Stage};
 
 use crate::context::Context;
 use crate::leader::time::lanes::phases::Phases;
+
+const PROBATION_MAX: Duration = Duration::from_secs(8);
 
 pub(in crate::leader) struct Route {
     /// The first relay, if the plan has any and they are fit for the stream.
@@ -28,8 +31,11 @@ pub(in crate::leader) struct Route {
     excess: Duration,
     /// See [`Self::lull`].
     lull: Duration,
-    /// How long the relays must keep time before they are trusted again.
+    /// How long the relays must keep time before they are trusted again. It grows if they then fail at once.
     probation: Duration,
+    probations: Backoff,
+    /// The plan's for the direct link.
+    round_trip: Duration,
     relayed: Moment,
     /// While they are being bypassed: when they were last late.
     late_at: Option<Moment>,
@@ -68,7 +74,9 @@ impl Route {
             allowance: travel + 6 * context.tuning.timeouts.heartbeat,
             excess: travel.saturating_sub(context.plan.round_trip(context.site, holder)),
             lull: Phases::new(context).length().saturating_sub(context.tuning.timeouts.heartbeat),
-            probation: 2 * context.tuning.timeouts.stall,
+            probation: Duration::ZERO,
+            probations: Backoff::new(PROBATION_MAX.min(2 * context.tuning.timeouts.stall), PROBATION_MAX),
+            round_trip: context.plan.round_trip(context.site, holder),
             relayed: now,
             late_at: None,
         }
@@ -125,9 +133,18 @@ impl Route {
     }
 
     /// Returns whether the stream has just left the relays, so that what they were carrying must go again.
-    pub fn review(&mut self, now: Moment) -> bool {
-        if self.relay.is_some() && now.since(self.relayed) > self.allowance + self.lull() {
-            return self.late_at.replace(now).is_none();
+    pub fn review(&mut self, now: Moment, direct_round_trip: Duration) -> bool {
+        // What the direct link has gained too is one end's own line, which no way avoids.
+        let allowance = self.allowance + self.lull() + direct_round_trip.saturating_sub(self.round_trip);
+        if self.relay.is_some() && now.since(self.relayed) > allowance {
+            let has_left = self.late_at.replace(now).is_none();
+            if has_left {
+                if !self.probations.is_pausing(now - PROBATION_MAX) {
+                    self.probations.reset();
+                }
+                self.probation = self.probations.pause(now).since(now);
+            }
+            return has_left;
         }
         self.late_at.take_if(|late_at| now.since(*late_at) >= self.probation);
         false

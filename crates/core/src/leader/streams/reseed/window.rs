@@ -69,11 +69,13 @@ impl<Chunk: Clone> Window<Chunk> {
         (self.sent_count, self.awaited_since) = (self.sent_count.saturating_sub(last + 1), None);
     }
 
-    /// The chunks to send now. `round_trip` is that of the last ping, which has waited behind any that were on their way.
+    /// The chunks to send now. `round_trip` is that of the last ping, which may have passed those that were on their way.
     pub fn take_due(&mut self, now: Moment, round_trip: Duration, tuning: &Tuning) -> Vec<Chunk> {
         self.pace.note_arrived(now, self.confirmed_count);
         self.pace.note_round_trip(now, round_trip);
-        if self.awaited_since.take_if(|since| now.since(*since) >= 2 * tuning.timeouts.silence + round_trip).is_some() {
+        let time_for_front = self.chunks.front().map(|(.., bytes)| self.pace.time_for(*bytes)).unwrap_or_default();
+        let patience = 2 * tuning.timeouts.silence + round_trip + time_for_front;
+        if self.awaited_since.take_if(|since| now.since(*since) >= patience).is_some() {
             self.sent_count = 0;
             self.pace.note_loss();
         }

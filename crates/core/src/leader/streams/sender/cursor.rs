@@ -113,7 +113,7 @@ impl Cursor {
             self.rewind(now, &state.outbox);
             return true;
         }
-        let has_left_relays = self.route.review(now) && self.reseed.is_none();
+        let has_left_relays = self.route.review(now, round_trip.unwrap_or_default()) && self.reseed.is_none();
         if has_left_relays {
             tracing::info!(holder = context.name(holder), "the relays are late; sending direct");
             if self.presumes_loss(now) {
@@ -135,7 +135,7 @@ impl Cursor {
 
     /// Returns whether the stream must go back, because a packet was lost or a reseed has ended.
     pub fn note_progress(&mut self, now: Moment, progress: &Progress, tuning: &Tuning) -> bool {
-        if now.since(std::mem::replace(&mut self.reported_at, now)) >= tuning.timeouts.silence {
+        if now.since(std::mem::replace(&mut self.reported_at, now)) >= self.pace.pause_max(tuning.timeouts.silence) {
             self.pace.note_return(now);
         }
         self.pace.note_arrived(now, progress.accepted.0);
