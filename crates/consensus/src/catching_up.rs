@@ -31,6 +31,9 @@ pub struct StoreCondition {
     /// For how long it has been writing one batch that another member has finished.
     #[n(5)]
     pub stalled_for: Duration,
+    /// Whether it has lately spent most of its time so.
+    #[cbor(n(6), default)]
+    pub is_slow: bool,
 }
 
 impl Consensus {

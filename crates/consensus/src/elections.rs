@@ -99,7 +99,7 @@ impl Consensus {
         let must_go = self.is_leaving || !self.store.is_usable;
         if must_go || is_stuck {
             self.transfer_to_best(now, self.members.others(), must_go);
-        } else if self.is_disk_full {
+        } else if self.is_disk_full || self.store.is_slow {
             // Only entries of its own let a log be trimmed, and it proposes none while it waits for a successor.
             self.offer_leadership(now, &Vec::from_iter(self.members.others()));
         }
@@ -108,7 +108,9 @@ impl Consensus {
     /// Hands over to one of `members`, if one is fit to lead and close enough behind to take over at once.
     pub fn offer_leadership(&mut self, now: Moment, members: &[u8]) -> bool {
         let least = self.raft.raft.raft_log.committed.saturating_sub(SUCCESSOR_LAG_MAX);
-        let close: Vec<_> = members.iter().copied().filter(|&member| self.matched(member) >= least).collect();
+        let is_slow = |member| self.members.condition(member).is_some_and(|it| it.store.is_slow);
+        let is_sound = |&member: &u8| self.matched(member) >= least && (self.is_disk_full || !is_slow(member));
+        let close: Vec<_> = members.iter().copied().filter(is_sound).collect();
         self.transfer_to_best(now, close.into_iter(), false)
     }
 

@@ -2,7 +2,7 @@
 
 Class: slow
 Promise: P61, and docs/failures.md: one slow disk should cost its site no more than a dead node.
-Cause: `Stall` (core/src/storage/mod.rs) counts only the time of one batch, and begins anew with each.
+Cause: `Stall` (core/src/storage/mod.rs) counted only the time of one batch, and began anew with each.
 Right outcome: another node leads within 20 s. The control is a store that hangs for good.
 """
 

@@ -10,7 +10,7 @@ use super::Node;
 #[cfg(debug_assertions)]
 use crate::Mistake;
 use crate::replica::load_replica;
-use crate::storage::StoreState;
+use crate::storage::{Storage, StoreState};
 use crate::{
     Batch, Damage, DiskError, EntryId, LogEntry, LogIndex, Output, Part, Replacement, SnapshotEvent, SnapshotId,
     StorageStatus, Store, WriteKind,
@@ -241,6 +241,7 @@ impl Node {
             needs,
             is_behind_leader: self.consensus.missed_base().is_some(),
             stalled_for: self.storage.stall.unexcused(),
+            is_slow: self.storage.slowness.is_slow,
         }
     }
 
@@ -314,9 +315,11 @@ impl Node {
         }
         let tuning = &self.context.tuning;
         let is_done_elsewhere = |batch| self.consensus.stores_in_reach(now).any(|(_, store)| store.stored >= batch);
-        self.storage
-            .stall
-            .sample(now, tuning.timeouts.heartbeat, || self.replica.storing().is_some_and(is_done_elsewhere));
+        let (Storage { stall, slowness, .. }, interval) = (&mut self.storage, tuning.timeouts.heartbeat);
+        if stall.sample(now, interval, || self.replica.storing().is_some_and(is_done_elsewhere)) {
+            slowness.note_trailing(now, interval, stall.unexcused());
+        }
+        slowness.review(now);
         if self.is_store_blocked() {
             self.outbox.extend(std::mem::take(&mut self.storage.has_unreleased).then_some(Output::ReleaseOutcomes));
         }

@@ -10,12 +10,14 @@
 //! | The log cannot be read at a start. | It has forgotten what it promised, so everything is set aside, and the restart rule decides when it may vote. |
 //! | The disk is nearly full. | It keeps less log for members that are behind. Within the reserve, it hands over and refuses writes. |
 //! | The log or the store hangs. | It hands over, and then refuses writes. |
+//! | The store is far slower than another member's. | It hands over to one whose store is not. |
 //!
 //! A node that has lost only its store cannot cause a silent loss. Its log still wins elections against any log that
 //! lacks an entry, and a leader runs nothing until its store has every entry. So if no sound store reaches the start of
 //! that log, the site waits, with the damaged stores kept.
 
 mod flushes;
+mod slowness;
 mod snapshots;
 mod space;
 
@@ -25,6 +27,7 @@ use std::time::Duration;
 use tidemark_base::Moment;
 
 use self::flushes::Flushes;
+use self::slowness::Slowness;
 use self::snapshots::Snapshots;
 pub use self::snapshots::{SnapshotEvent, SnapshotId, SnapshotPoint};
 use self::space::Space;
@@ -35,6 +38,7 @@ pub(crate) struct Storage {
     pub flushes: Flushes,
     pub snapshots: Snapshots,
     pub stall: Stall,
+    pub slowness: Slowness,
     pub store: StoreState,
     /// What the disk keeps of data that was damaged.
     pub set_aside: BTreeSet<Part>,
@@ -78,6 +82,7 @@ impl Storage {
             flushes: Flushes::new(saved),
             snapshots: Snapshots::new(tuning),
             stall: Stall::default(),
+            slowness: Slowness::default(),
             store: StoreState::InUse,
             set_aside: BTreeSet::new(),
             damaged: None,
@@ -127,13 +132,15 @@ impl Stall {
     }
 
     /// Counts in steps of `interval`, so that time in which the whole process was paused is not blamed on the store.
-    pub fn sample(&mut self, now: Moment, interval: Duration, is_behind: impl FnOnce() -> bool) {
-        if now >= self.next_sample {
-            self.next_sample = now + interval;
-            if is_behind() {
-                self.length += interval;
-            }
+    /// Returns whether it has counted one.
+    pub fn sample(&mut self, now: Moment, interval: Duration, is_behind: impl FnOnce() -> bool) -> bool {
+        if now < self.next_sample {
+            return false;
         }
+        self.next_sample = now + interval;
+        let is_behind = is_behind();
+        self.length += interval * u32::from(is_behind);
+        is_behind
     }
 }
 
