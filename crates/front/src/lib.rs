@@ -17,6 +17,7 @@ mod ledger;
 mod listener;
 mod looks;
 mod protocol;
+mod redirection;
 mod registry;
 mod schema_cleanup;
 mod shared;

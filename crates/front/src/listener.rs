@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::{Position, Workload};
-use tidemark_core::{Attempt, Freshness, Leadership, Outcome, ReadRequest, Refusal};
+use tidemark_core::{Attempt, Freshness, Outcome, ReadRequest, Refusal};
 use tidemark_executor::{Identity, Program};
 use tidemark_session::{Location, Login, Watch};
 use tidemark_sql::DATABASE_NAME;
@@ -46,7 +46,6 @@ const FOUNDER_CONNECTIONS: usize = 8;
 const LEAVING_MAX: usize = 16;
 /// How long a login waits for the node to catch up, before the client is sent on to its next host.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(250);
-const ELECTION_WAIT: Duration = Duration::from_secs(1);
 const CUT_OFF_LAG_MIN: Duration = Duration::from_secs(1);
 const LOGGED_NAME_LETTERS_MAX: usize = 63;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -183,7 +182,7 @@ async fn log_in(
         return Err(refuse_as_full(front));
     }
     // libpq goes on to its next host only if it is refused before it has been asked for a password.
-    if prefers_leader(&parameters)? && is_led_elsewhere(&*front.backend).await {
+    if prefers_leader(&parameters)? && front.redirection.sends_on(&parameters, &*front.backend).await {
         return Err(errors::not_leading().into());
     }
     let mut views = front.backend.views().clone();
@@ -250,20 +249,6 @@ async fn log_in(
         Login { user, identity, position, workload, is_confined, settings, location: Location { plan, site }, watch },
         registration,
     ))
-}
-
-/// Clients come back just when their leader is lost, so this waits for an election. A node that then knows of no leader
-/// takes them, since it can still read.
-async fn is_led_elsewhere(backend: &dyn Backend) -> bool {
-    let elected = async {
-        loop {
-            match backend.leadership().await {
-                Ok(Leadership::Unknown) => tokio::time::sleep(ELECTION_WAIT / 20).await,
-                known => return known == Ok(Leadership::Elsewhere),
-            }
-        }
-    };
-    timeout(ELECTION_WAIT, elected).await.unwrap_or(false)
 }
 
 fn note_wrong_password(front: &Front, origin: Origin, user: &str) {

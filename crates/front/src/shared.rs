@@ -10,6 +10,7 @@ use crate::accounts::Accounts;
 use crate::activity::Inquirer;
 use crate::memory::client_pools;
 use crate::protocol::login::Gate;
+use crate::redirection::Redirection;
 use crate::registry::Registry;
 use crate::shedding::Shedding;
 use crate::threads::Threads;
@@ -44,6 +45,7 @@ pub struct Front {
     pub inquirer: Arc<Inquirer>,
     pub gate: Gate,
     pub accounts: Accounts,
+    pub redirection: Redirection,
     pub wrong_password_warning: LogThrottle,
     pub full_warning: LogThrottle,
 }
@@ -94,6 +96,7 @@ impl Front {
             inquirer: Arc::new(Inquirer::new(config.connections.0.member)),
             gate: Gate::new(&config),
             accounts: Accounts::new(&config),
+            redirection: Redirection::default(),
             wrong_password_warning: LogThrottle::default(),
             full_warning: LogThrottle::default(),
             shedding: Arc::default(),

@@ -202,8 +202,8 @@ impl Settings {
         }
         match name {
             SCOPE => self.has_own_scope = true,
-            "datestyle" => self.has_jdbc_date_style |= value == "ISO",
-            "application_name" => self.has_jdbc_name = value == "PostgreSQL JDBC Driver",
+            "datestyle" => self.has_jdbc_date_style |= is_sign_of_jdbc(name, value),
+            "application_name" => self.has_jdbc_name = is_sign_of_jdbc(name, value),
             "tidemark.max_lag" => self.has_own_max_lag = given.is_some(),
             ROW_SECURITY => self.follow_row_security()?,
             LOG_STATEMENT => self.logged_kinds = LoggedKinds::named(value).unwrap_or_default(),
@@ -341,6 +341,12 @@ impl Settings {
         self.others.insert(name, value.to_owned());
         Ok(())
     }
+}
+
+/// See [`Settings::is_jdbc`].
+pub fn is_sign_of_jdbc(name: &str, value: &str) -> bool {
+    let signs = [("datestyle", "ISO"), ("application_name", "PostgreSQL JDBC Driver")];
+    signs.iter().any(|sign| name.eq_ignore_ascii_case(sign.0) && value == sign.1)
 }
 
 /// Whether the `parameters` of a startup message ask for the site's leader.

@@ -2,13 +2,14 @@
 
 Class: outage
 Promise: docs/drivers.md: a node "refuses that login with 57P03, and the driver moves on to its next host".
-Cause: the driver takes a refused login for a dead host, and leaves that host out for 10 s. No answer of the server changes that.
-Right outcome: with the URL that the manual gives for JDBC, the login succeeds.
+Cause: the driver takes a refused login for a dead host, and leaves that host out for 10 s. The former leader refused it too.
+Right outcome: the login succeeds, with the URL that the manual gives for JDBC, and also without its `hostRecheckSeconds`.
 """
 
 import re
 import subprocess
 import time
+from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlparse
 
@@ -31,18 +32,24 @@ with cluster("[sites]\nA = 3\n", "--memory", "256") as (folder, sites):
     hosts = ",".join(f"{node['host']}:{node['port']}" for node in [*others, old])
     Path(folder, "Main.java").write_text(JAVA)
     url = f"jdbc:postgresql://{hosts}/tidemark?user={dsn.username}&password={dsn.password}&{options}"
-    command = ["java", "-cp", "/usr/share/java/postgresql.jar", f"{folder}/Main.java", url]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1) as program:
+    command = ["java", "-cp", "/usr/share/java/postgresql.jar", f"{folder}/Main.java"]
+    with ExitStack() as stack:
+        programs = [
+            stack.enter_context(
+                subprocess.Popen([*command, it], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+            )
+            for it in (url, url.replace("hostRecheckSeconds=0&", ""))
+        ]
 
         def log_in():
-            program.stdin.write("\n")
-            return program.stdout.readline().strip()
+            [program.stdin.write("\n") for program in programs]
+            return [program.stdout.readline().strip() for program in programs]
 
-        seen = [log_in()]
+        seen = log_in()
         tidemark(folder, "fault", "pause", old["name"]).check_returncode()
         time.sleep(1.5)
         leader(folder, "A", others)
         tidemark(folder, "fault", "resume", old["name"]).check_returncode()
         time.sleep(1)
-        seen += [log_in(), log_in()]
-verdict(seen != ["ok"] * 3, f"before and after the lead moved, JDBC's logins got {seen}")
+        seen += log_in() + log_in()
+verdict(seen != ["ok"] * 6, f"before and after the lead moved, the logins of the two programs got {seen}")
