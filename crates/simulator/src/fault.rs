@@ -33,6 +33,8 @@ pub enum Fault {
     MendLinks(Vec<NodeId>, Vec<NodeId>),
     /// Adds to all that a site sends to others; zero ends it.
     SlowSite(SiteId, Duration),
+    /// The same for all that it sends and is sent.
+    LongLine(SiteId, Duration),
     /// The same for what one node sends to other sites.
     SlowUplink(NodeId, Duration),
     /// Limits a site's line to so many kilobits a second, each way; zero ends it.
@@ -109,17 +111,14 @@ impl Simulation {
                     self.network.paused_at.entry(node).or_insert(self.now);
                 }
             }
-            Fault::Resume(node) => {
-                self.network.note_resumed(node, self.now);
-                let backlog = self.machine_mut(node).process.as_mut().and_then(|process| process.backlog.take());
-                backlog.into_iter().flatten().for_each(|task| self.assign(node, Duration::ZERO, task));
-            }
+            Fault::Resume(node) => self.resume(node),
             Fault::Cut(from, to) => self.network.cuts.cut(&from, &to, self.now),
             Fault::Mend(from, to) => self.network.cuts.mend(&from, &to),
             Fault::CutLinks(from, to) => self.network.cut_links.cut(&from, &to, self.now),
             Fault::MendLinks(from, to) => self.network.cut_links.mend(&from, &to),
             Fault::SlowUplink(node, delay) => drop(self.network.slow_nodes.insert(node, delay)),
             Fault::SlowSite(site, delay) => drop(self.network.slow_sites.insert(site, delay)),
+            Fault::LongLine(site, delay) => drop(self.network.lines.long.insert(site, delay)),
             Fault::ThinLine(site, kilobits_per_second) => self.network.lines.limit(site, kilobits_per_second),
             Fault::SlowHandshakes(site, length) => self.network.lines.reconnect(site, self.now + length),
             Fault::Jitter(jitter) => self.network.far_jitter = jitter,
@@ -177,6 +176,12 @@ impl Simulation {
                 .back_up(&mut self.dice),
         }
         Ok(())
+    }
+
+    fn resume(&mut self, node: NodeId) {
+        self.network.note_resumed(node, self.now);
+        let backlog = self.machine_mut(node).process.as_mut().and_then(|process| process.backlog.take());
+        backlog.into_iter().flatten().for_each(|task| self.assign(node, Duration::ZERO, task));
     }
 
     fn kill(&mut self, node: NodeId) {
@@ -285,6 +290,7 @@ impl Simulation {
             Fault::Mend(from, to) => format!("mended from {} to {}", names(from), names(to)),
             Fault::SlowUplink(node, delay) => format!("{} sends to other sites {delay:?} late", self.name(*node)),
             Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),
+            Fault::LongLine(site, delay) => format!("{} is {delay:?} further off", self.placement().site_name(*site)),
             Fault::ThinLine(site, rate) => format!("{} has {rate} kbit/s", self.placement().site_name(*site)),
             Fault::SlowHandshakes(site, length) => {
                 format!("{} takes {length:?} to reconnect", self.placement().site_name(*site))

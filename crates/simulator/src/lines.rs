@@ -1,6 +1,7 @@
 //! Each site's line to all the others: how much it carries, how long a new connection over it takes, and what goes over it.
 //!
-//! A thin line has one queue in each direction. Nothing is dropped from that, since TCP would send it again.
+//! A thin line has one queue in each direction. Nothing is dropped from that, since TCP would send it again. A large message goes in
+//! slices, as a server sends it, so the others wait only for as much of it as a router holds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,11 +10,15 @@ use tidemark_base::SiteId;
 use tidemark_core::Message;
 
 use crate::check::{Violation, ensure};
+use crate::fault::{Fault, Return};
 use crate::program::encode;
 use crate::simulation::Simulation;
 
 /// For TCP, IP, TLS and the frame.
 const HEADING_BYTES: usize = 80;
+/// What a server's socket may hold of a large message, and a router of all connections' together.
+const UNSLICED_BYTES_MAX: u64 = 32 << 10;
+const ROUTER_QUEUE: Duration = Duration::from_millis(200);
 /// How long after its backlog has been sent a cluster may go on repairing, and for how long it is then watched.
 const REPAIR_MAX: Duration = Duration::from_secs(10);
 const WATCHED_FOR: Duration = Duration::from_secs(3);
@@ -21,6 +26,8 @@ const WATCHED_FOR: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Lines {
     thin: BTreeMap<SiteId, ThinLine>,
+    /// What each line adds, each way.
+    pub long: BTreeMap<SiteId, Duration>,
     /// Until then, what is sent to or from each of these waits for a handshake.
     connected_at: BTreeMap<SiteId, Duration>,
     pub traffic: Traffic,
@@ -31,6 +38,8 @@ struct ThinLine {
     kilobits_per_second: u64,
     /// When the queue will be empty, outward and inward.
     free_at: [Duration; 2],
+    /// When the large messages will have gone too.
+    sliced_at: [Duration; 2],
 }
 
 /// All that has been sent between sites.
@@ -55,7 +64,7 @@ impl Lines {
     }
 
     pub fn heal(&mut self) {
-        (self.thin, self.connected_at) = Default::default();
+        (self.thin, self.long, self.connected_at) = Default::default();
     }
 
     /// Returns when a message that is sent `now` has got through both sites' lines, not counting the distance.
@@ -67,11 +76,29 @@ impl Lines {
             let Some(line) = self.thin.get_mut(site) else { continue };
             let bytes = (encode(message).len() + HEADING_BYTES) as u64;
             self.traffic.thin_bytes += bytes * direction as u64;
-            line.free_at[direction] =
-                line.free_at[direction].max(now) + Duration::from_micros(8000 * bytes / line.kilobits_per_second);
-            at = at.max(line.free_at[direction]);
+            at = at.max(line.carry(now, direction, bytes));
         }
-        at
+        at + ends.iter().filter_map(|site| self.long.get(site)).sum()
+    }
+
+    /// Whether a ping that is sent `now` may pass a large message.
+    pub fn is_slicing(&self, now: Duration, ends: [SiteId; 2]) -> bool {
+        (0..2).any(|direction| self.thin.get(&ends[direction]).is_some_and(|line| line.sliced_at[direction] > now))
+    }
+}
+
+impl ThinLine {
+    fn carry(&mut self, now: Duration, direction: usize, bytes: u64) -> Duration {
+        let (free_at, sliced_at) = (&mut self.free_at[direction], &mut self.sliced_at[direction]);
+        let time = Duration::from_micros(8000 * bytes / self.kilobits_per_second);
+        if bytes > UNSLICED_BYTES_MAX {
+            *sliced_at = now.max(*sliced_at).max(*free_at) + time;
+            return *sliced_at;
+        }
+        let behind_slices = sliced_at.saturating_sub(now).min(ROUTER_QUEUE);
+        *sliced_at += time * u32::from(!behind_slices.is_zero());
+        *free_at = now.max(*free_at) + time;
+        *free_at + behind_slices
     }
 }
 
@@ -86,18 +113,32 @@ impl Simulation {
         self.placement().sites().filter_map(term).sum()
     }
 
-    /// Repair must not outlive its fault. For a cluster that has been healed, and has settled.
+    /// Repair must not outlive its fault. For a cluster that has been healed, and has settled. What is usual for it shows once each
+    /// leader has been restarted, and so has forgotten all that it was repairing.
     pub(crate) fn check_amplification(&mut self) -> Result<(), Violation> {
-        self.run_for(REPAIR_MAX)?;
-        let (before, elections) = (self.traffic(), self.elections());
-        self.run_for(WATCHED_FOR)?;
-        ensure!(self.elections() == elections, Progress, "elections go on long after the heal");
-        let (messages, probes) = (self.traffic().messages - before.messages, self.traffic().probes - before.probes);
+        let Traffic { messages, probes, .. } = self.watch_lines()?;
         ensure!(
             5 * probes <= messages - probes,
             Progress,
             "{probes} of {messages} messages are for repair, long after the heal"
         );
+        for leader in Vec::from_iter(self.placement().sites().filter_map(|site| self.leader(site))) {
+            self.inject(Fault::Kill(leader))?;
+            self.inject(Fault::Start(leader, Return::Intact))?;
+            self.settle_sites()?;
+        }
+        let usual = self.watch_lines()?.messages;
+        ensure!(5 * messages <= 6 * usual, Progress, "{messages} messages long after the heal, and {usual} are usual");
         Ok(())
+    }
+
+    /// What is sent once repair should have ended.
+    fn watch_lines(&mut self) -> Result<Traffic, Violation> {
+        self.run_for(REPAIR_MAX)?;
+        let (before, elections) = (self.traffic(), self.elections());
+        self.run_for(WATCHED_FOR)?;
+        ensure!(self.elections() == elections, Progress, "elections go on long after the heal");
+        let Traffic { messages, probes, .. } = self.traffic();
+        Ok(Traffic { messages: messages - before.messages, probes: probes - before.probes, thin_bytes: 0 })
     }
 }

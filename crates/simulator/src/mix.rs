@@ -306,13 +306,10 @@ impl Mix {
         let theme = dice.pick(&[Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Lanes, Theme::Outages]);
         let mut mix = Self::draw_themed(seed, false, Some(theme));
         mix.faults.kinds.truncate(dice.below(4));
-        mix.faults.kinds.extend([Kind::ThinLine, Kind::ThinLine, Kind::SlowHandshakes, Kind::Jitter, Kind::LinkCuts]);
+        mix.faults.kinds.extend([Kind::ThinLine, Kind::ThinLine, Kind::LongLine, Kind::SlowHandshakes]);
+        mix.faults.kinds.extend([Kind::Jitter, Kind::LinkCuts]);
+        mix.faults.checks_amplification = true;
         mix
-    }
-
-    /// Such a run ends with a check that repair has ended.
-    pub(crate) fn has_bad_lines(&self) -> bool {
-        self.faults.kinds.contains(&Kind::ThinLine)
     }
 
     fn draw_themed(seed: u64, is_even: bool, wanted: Option<Theme>) -> Self {
@@ -519,6 +516,7 @@ fn draw_faults(dice: &mut Dice) -> Faults {
         scrubbing: dice.pick(&[0.0, 0.01, 0.1]),
         may_exceed_minority: false,
         has_finale: false,
+        checks_amplification: false,
         long_logs: 0.0,
         wall_skew_max: Duration::from_millis(dice.pick(&[0, 0, 5, 200])),
         wall_jumps: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.05, 0.3]),

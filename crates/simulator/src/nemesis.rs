@@ -30,6 +30,8 @@ pub struct Faults {
     pub may_exceed_minority: bool,
     /// Whether the run ends with one of the faults in `finale.rs`.
     pub has_finale: bool,
+    /// Whether it ends with a check that repair has ended.
+    pub checks_amplification: bool,
     /// The chance that a node starts with the usual length of log, whatever the others keep.
     pub long_logs: f64,
     pub wall_skew_max: Duration,
@@ -61,6 +63,7 @@ pub enum Kind {
     Uplink,
     /// A site's line carries little, perhaps after an outage that has left it a backlog.
     ThinLine,
+    LongLine,
     SlowHandshakes,
     Jitter,
     SlowDisk,
@@ -108,6 +111,9 @@ impl Kind {
         Self::Flapping,
         Self::SlowSite,
         Self::Uplink,
+        Self::ThinLine,
+        Self::LongLine,
+        Self::SlowHandshakes,
         Self::SlowDisk,
         Self::DiskFull,
         Self::Quota,
@@ -171,7 +177,7 @@ impl Simulation {
                 let far = self.nodes().into_iter().filter(|other| other.site != node.site).collect();
                 self.directions(vec![node], far).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length));
             }
-            kind @ (Kind::ThinLine | Kind::SlowHandshakes | Kind::Jitter) => {
+            kind @ (Kind::ThinLine | Kind::LongLine | Kind::SlowHandshakes | Kind::Jitter) => {
                 self.trouble_line(kind, node.site, length)?
             }
             Kind::SlowSite => {
@@ -245,6 +251,10 @@ impl Simulation {
                 // Pings and marks alone take about 100 kbit/s for each other site.
                 let rate = self.dice.pick(&[60, 150, 400, 2000]) * self.placement().site_count() as u64;
                 self.during(2 * length, Fault::ThinLine(site, rate), Fault::ThinLine(site, 0));
+            }
+            Kind::LongLine => {
+                let delay = self.dice.millis(100..=750);
+                self.during(2 * length, Fault::LongLine(site, delay), Fault::LongLine(site, Duration::ZERO));
             }
             Kind::SlowHandshakes => self.inject(Fault::SlowHandshakes(site, length))?,
             Kind::Jitter => {

@@ -177,14 +177,16 @@ impl Simulation {
         let is_far = from.site != to.site;
         let leaves_at =
             if is_far { self.network.lines.cross(self.now, [from.site, to.site], &message) } else { self.now };
+        let overtakes =
+            is_far && message.may_overtake() && self.network.lines.is_slicing(self.now, [from.site, to.site]);
         if self.dice.chance(weather.duplication) {
             let delay = self.dice.pick(&[LOCAL_DELAY, Duration::from_millis(100), STRAGGLER_DELAY_MAX]);
-            let at = self.arrival(leaves_at, from, to) + self.dice.up_to(delay);
+            let at = self.arrival(leaves_at, (from, to), overtakes) + self.dice.up_to(delay);
             self.network.stragglers_until = self.network.stragglers_until.max(at);
             self.network.note_delay(from, to, &message, at - self.now);
             self.schedule_at(at, Event::Deliver { from, to, message: message.clone() });
         }
-        let mut at = self.arrival(leaves_at, from, to);
+        let mut at = self.arrival(leaves_at, (from, to), overtakes);
         if self.dice.chance(weather.straggling) {
             at += self.dice.up_to(STRAGGLER_DELAY_MAX);
             self.network.stragglers_until = self.network.stragglers_until.max(at);
@@ -193,7 +195,7 @@ impl Simulation {
         self.schedule_at(at, Event::Deliver { from, to, message });
     }
 
-    fn arrival(&mut self, leaves_at: Duration, from: NodeId, to: NodeId) -> Duration {
+    fn arrival(&mut self, leaves_at: Duration, (from, to): (NodeId, NodeId), overtakes: bool) -> Duration {
         let Weather { jitter, reorders, .. } = self.network.weather;
         let mut at = leaves_at + LOCAL_DELAY + self.dice.up_to(LOCAL_DELAY);
         if from.site == to.site {
@@ -203,7 +205,7 @@ impl Simulation {
         }
         at += self.network.slow_sites.get(&from.site).filter(|_| from.site != to.site).copied().unwrap_or_default();
         at += self.network.slow_nodes.get(&from).filter(|_| from.site != to.site).copied().unwrap_or_default();
-        if reorders {
+        if reorders || overtakes {
             return at;
         }
         let last = self.network.arrivals.entry((from, to)).or_default();

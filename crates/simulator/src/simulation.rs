@@ -214,7 +214,7 @@ impl Simulation {
         }
         self.check_history()?;
         recovery?;
-        if self.mix.has_bad_lines() {
+        if self.mix.faults.checks_amplification {
             self.check_amplification()?;
         }
         if self.mix.faults.has_finale && !self.mix.has_sql {

@@ -1,6 +1,7 @@
 //! A thin or noisy line costs what it must, and repair adds little to that.
 
-use tidemark_simulator::{Fault, Op, Simulation};
+use tidemark_base::{Placement, PlacementSpec, Plan, Stage};
+use tidemark_simulator::{Fault, Mix, Op, Path, Simulation};
 
 use crate::cluster::*;
 
@@ -61,6 +62,68 @@ fn a_load_beside_a_thin_line_leaves_room_for_the_pings() -> Script {
         cluster.run_for(millis(20))?;
     }
     cluster.finish().map(drop)
+}
+
+/// LOW is being sent so many `kilobytes` over a line of this rate. That takes at most half as long again as it must, and 2 s to begin.
+fn carry_once(
+    cluster: &mut Simulation,
+    (kilobytes, rate): (u64, u64),
+    is_done: impl Fn(&Simulation) -> bool,
+) -> Script {
+    let (began, needed, elections) = (cluster.now(), millis(8000 * kilobytes / rate), cluster.elections());
+    cluster.run_for(millis(1500))?;
+    while !is_done(cluster) {
+        let took = cluster.now() - began;
+        assert!(took < needed * 3 / 2 + millis(2000), "not in 1.5 times {needed:?}: {:?}", cluster.traffic());
+        let streams = cluster.status(cluster.roles(TOP)[0]).unwrap().leading.streams;
+        assert!(streams.iter().all(|it| it.reachable), "{streams:?} after {took:?}");
+        cluster.run_for(millis(100))?;
+    }
+    println!("{:?} for {needed:?}: {:?}", cluster.now() - began, cluster.traffic());
+    assert!(cluster.traffic().thin_bytes < 1300 * kilobytes, "{:?} for {kilobytes} kB", cluster.traffic());
+    assert_eq!(cluster.elections(), elections);
+    Ok(())
+}
+
+#[test]
+fn a_reseed_over_a_thin_line_is_sent_once_and_its_holder_stays_in_reach() -> Script {
+    for rate in [1000, 4000] {
+        let mut mix = with_late_tables(mix(), &["berths"]);
+        mix.tuning.sizes.stream_bytes_max = 50_000;
+        let mut cluster = start_with(mix)?;
+        cluster.separate(members(LOW), everyone_but(LOW))?;
+        write_backlog(&mut cluster, 1280)?;
+        // The stream's newest segment is never trimmed.
+        cluster.run_for(millis(2000))?;
+        write_backlog(&mut cluster, 20)?;
+        cluster.run_for(millis(6000))?;
+        cluster.inject(Fault::ThinLine(LOW, rate))?;
+        cluster.inject(Fault::Mend(members(LOW), everyone_but(LOW)))?;
+        cluster.inject(Fault::Mend(everyone_but(LOW), members(LOW)))?;
+        carry_once(&mut cluster, (1280, rate), is_caught_up)?;
+        assert!(cluster.finish()?.coverage.count(Path::Reseeded) > 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_fill_over_a_thin_line_is_sent_once_and_its_holder_stays_in_reach() -> Script {
+    for rate in [1000, 4000] {
+        let mut spec = plan().placement.spec().clone();
+        spec.copies.get_mut("berths").unwrap().get_mut("TOP").unwrap().remove("LOW");
+        let old = Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() };
+        let mut cluster = start_with(Mix::quiet(old))?;
+        write_backlog(&mut cluster, 1280)?;
+        cluster.run_for(millis(8000))?;
+        cluster.inject(Fault::ThinLine(LOW, rate))?;
+        let placement = Placement::new(PlacementSpec { number: 1, ..plan().placement.spec().clone() });
+        cluster.change_plan(TOP, &Plan { placement, ..plan() });
+        assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Fill)))?);
+        // The change feed goes with the rows.
+        carry_once(&mut cluster, (2 * 1280, rate), |it| it.stage_at(LOW) > Some((1, Stage::Fill)))?;
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
