@@ -5,7 +5,7 @@
 //!
 //! `parse` makes a [`Cluster`], and `graph` its copy graph. `fewest` orders the sites for the fewest backedges, and
 //! `anneal` improves that order by its `score`. For a running cluster, `revise` prefers the order in force.
-//! `routes` then lays the tree. The rest is for people: an
+//! `routes` then lays the tree, and `stops` orders the sites' turns. The rest is for people: an
 //! [`Explanation`] of who waits for whom, as a `report` or a `picture`, and the `difference` between two plans.
 
 mod anneal;
@@ -23,6 +23,7 @@ mod report;
 mod revise;
 mod routes;
 mod score;
+mod stops;
 mod uncopied;
 mod write;
 

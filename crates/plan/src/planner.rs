@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Placement, Plan, SiteId};
+use tidemark_base::{NodeId, Placement, Plan};
 
 use crate::anneal::anneal;
 use crate::fewest::fewest_backedges;
 use crate::graph::Graph;
 use crate::revise::revise;
 use crate::routes::route;
+use crate::stops::order_stops;
 use crate::{Cluster, Explanation};
 
 #[derive(Debug)]
@@ -41,22 +42,10 @@ pub fn plan_with(cluster: &Cluster, effort: Effort) -> Planned {
     let nodes = placement.sites().flat_map(|site| placement.nodes(site));
     let listed = |node: NodeId| Some((node, cluster.addresses(placement.site_name(node.site), node.member)?.clone()));
     let (addresses, settings) = (nodes.filter_map(listed).collect(), cluster.settings.clone());
-    let stops = busiest_in_the_middle(&placement, |index| graph.loads[order[index]]);
+    let stops = order_stops(&placement, &round_trips, &Vec::from_iter(order.iter().map(|&site| graph.loads[site])));
     let plan = Plan { placement, round_trips, relays: routes.relays, lags, stops, settings, addresses };
     let explanation = Explanation::new(cluster, &graph, &order, &plan, routes.parents);
     Planned { plan, explanation }
-}
-
-/// See [`Plan::stops`]. A site in the middle has partners to read in every phase, and one at an end only in every other, which
-/// halves the time in which its hot rows can serve blocks. Sites with equal loads keep their order, which follows the map.
-fn busiest_in_the_middle(placement: &Placement, load_at: impl Fn(usize) -> i64) -> Vec<SiteId> {
-    let mut indexes = Vec::from_iter(0..placement.site_count());
-    if indexes.iter().all(|&index| load_at(index) == load_at(0)) {
-        return Vec::new();
-    }
-    indexes.sort_by_key(|&index| load_at(index));
-    let (rising, falling) = (indexes.iter().step_by(2), indexes.iter().skip(1).step_by(2).rev());
-    rising.chain(falling).map(|&index| placement.site_at(index)).collect()
 }
 
 /// The order that a cluster which runs by `in_force` should change to. A file that fixes one has its way.
@@ -80,24 +69,4 @@ fn choose_order(cluster: &Cluster, graph: &Graph, effort: Effort) -> Vec<usize> 
         names.iter().position(|name| *name == cluster.sites[graph.file_indexes[site]].name)
     });
     order
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn stops_of(loads: &str) -> Vec<String> {
-        let sites = "[settings]\norder = ['A', 'B', 'C']\n[sites]\nA = 1\nB = 1\nC = 1";
-        let file = format!("{sites}\n[links]\nA = {{ B = 20, C = 20 }}\nB = {{ C = 20 }}\n[load]\n{loads}");
-        let plan = plan(&Cluster::parse(&file).unwrap()).plan;
-        let mut sites = Vec::from_iter(plan.placement.sites());
-        sites.sort_by_key(|&site| plan.places_of_stops()[plan.placement.index(site)]);
-        sites.into_iter().map(|site| plan.placement.site_name(site).to_owned()).collect()
-    }
-
-    #[test]
-    fn the_busiest_sites_stop_in_the_middle() {
-        assert_eq!(stops_of("A = 50\nB = 20\nC = 15"), ["C", "A", "B"]);
-        assert_eq!(stops_of(""), ["A", "B", "C"]);
-    }
 }
