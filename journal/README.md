@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One group row, written from four ports](hot-group-rows.md)
 - [Making the retry of a block win](retries.md)
 - [Why bookings in blocks collapse at peak](blocks-at-peak.md)
+- [Windows: a hot block waits before it reads](windows.md)
 - [Overload, on one core](overload-on-one-core.md)
 - [A crowded row goes to the next block ahead of the log](handing-over-a-row.md)
 - [A long write holds only its keys, or gives way](long-writes-and-hostages.md)

@@ -67,7 +67,7 @@ pub use tidemark_consensus::{
 };
 pub use tidemark_wire::client::{
     CopiesRead, Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Reliance, Request, RowGrant, RowRequest,
-    RowUses, Sender, Ticket,
+    RowUses, Sender, Ticket, Window,
 };
 pub use tidemark_wire::message::Keepsake;
 pub use tidemark_wire::stream::Version;

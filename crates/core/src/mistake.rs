@@ -27,6 +27,10 @@ pub enum Mistake {
     AnswerSecondClosing,
     /// A transaction takes an assurance to cover any part of any row.
     TrustUncoveredRows,
+    /// A block is given its window without its partners' word on how far they had answered.
+    WindowWithoutQuestion,
+    /// A block that has had a window takes it to confirm its reads of any copy.
+    WindowConfirmsAllCopies,
     /// A writer gives up on a holder that may still be going by its witnesses' vouches.
     AnswerWhileVouchedFor,
     /// A holder goes by a vouch however long ago that was made.

@@ -22,6 +22,7 @@ use rustc_hash::{FxHashMap, FxHasher};
 use tidemark_base::{Moment, encoding};
 use tidemark_executor::{Call, Identity, Program, Statement};
 
+use crate::habits::Habits;
 use crate::transaction::Rehearsal;
 
 /// Bounds each table. A rehearsal has at most 16 KiB of statements.
@@ -40,6 +41,7 @@ const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Forecast {
+    pub(crate) habits: Habits,
     losers: Mutex<FxHashMap<BlockKind, Loser>>,
     /// How many blocks in a row have only read.
     readers: Mutex<FxHashMap<StatementShape, u8>>,
@@ -154,6 +156,9 @@ impl Forecast {
 }
 
 impl BlockKind {
+    #[cfg(test)]
+    pub const ANY: Self = Self(0);
+
     pub fn of(identity: Option<&Identity>, first: &Call) -> Self {
         let mut hasher = FxHasher::default();
         (identity.map(|it| (&it.name, it.serial)), &first.statement.text).hash(&mut hasher);

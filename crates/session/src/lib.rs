@@ -19,6 +19,7 @@
 //! | `Transaction` | The calls, and the state machine that decides where they run and what came of them. |
 //! | `History` | What earlier transactions mean for later ones, such as the newest position seen. |
 //! | `Retries` | Which transactions are retries of those that lost, and so get a lease. |
+//! | `Habits` | What the node's blocks go on to read and write, so that they can wait for a window first. |
 //! | [`Watch`] | What `pg_stat_activity` shows of it. |
 //! | `Runner` | The host. It drives the state machine, and does all its waiting. |
 
@@ -28,6 +29,7 @@ mod describe;
 mod errands;
 pub mod errors;
 mod forecast;
+mod habits;
 mod history;
 mod host;
 mod job;

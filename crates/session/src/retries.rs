@@ -1,13 +1,13 @@
 //! Recognises a connection's retries, and tells the node's [`Forecast`] how its blocks have fared.
 //!
 //! A client does not say that a transaction is a retry. So a [`RetryHint`] goes only to the connection's very next transaction,
-//! if that comes promptly and begins with the same statement. A READ ONLY block's hint is left with the node as well.
+//! if that comes promptly and begins with the same statement, whatever values are written into it: one may be the time. A READ ONLY block's hint is left with the node as well.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position};
-use tidemark_core::Refusal;
+use tidemark_base::{Format, Moment, Position};
+use tidemark_core::{Refusal, View};
 use tidemark_executor::{Answer, Statement};
 use tidemark_sql::Tag;
 
@@ -55,6 +55,8 @@ struct Open {
     group_read: Option<StatementShape>,
     /// See [`Transaction::reader_kind`].
     reader_kind: Option<BlockKind>,
+    /// See [`Transaction::writer_kind`].
+    writer_kind: Option<BlockKind>,
 }
 
 impl Retries {
@@ -76,6 +78,7 @@ impl Retries {
             retry: None,
             group_read: None,
             reader_kind: transaction.reader_kind().filter(|_| ending == Ending::StayOpen),
+            writer_kind: (ending == Ending::StayOpen).then(|| transaction.writer_kind()).flatten(),
         });
         let Some(open) = &mut self.open else { return };
         let hint = self.hint.take().filter(|(hint, ended)| is_retry(hint, *ended, &open.first, now));
@@ -94,7 +97,11 @@ impl Retries {
         if let Some(Remedy::CompareAndSet(lost_at)) = remedy {
             open.lost_at = Some(lost_at);
         }
+        if matches!(remedy, None | Some(Remedy::LeaseForLastTry(_))) {
+            transaction.habit = open.writer_kind.and_then(|kind| forecast.habits.of(kind, now));
+        }
         if remedy.is_none()
+            && transaction.habit.is_none()
             && ending == Ending::StayOpen
             && let Some(kind) = transaction.kind()
         {
@@ -102,6 +109,15 @@ impl Retries {
             open.first_try = Some((kind, remedy.is_some()));
         }
         transaction.remedy = remedy;
+    }
+
+    /// The open block is about to commit.
+    pub fn learn_from(&self, transaction: &Transaction, view: &View, forecast: &Forecast, now: Moment) {
+        let Some(kind) = self.open.as_ref().and_then(|open| open.writer_kind) else { return };
+        match transaction.lesson(view).filter(|_| view.format() >= Format::TWELVE) {
+            Some(lesson) => forecast.habits.learn(kind, &lesson, now),
+            None => forecast.habits.note_needless(kind),
+        }
     }
 
     /// Whether the open block, whose `statement` has read a group's rows, should wait for them to be fresh.
@@ -168,8 +184,9 @@ impl Retries {
 
     /// The client has ended a block without running anything more, as with ROLLBACK.
     pub fn abandon(&mut self, has_written: bool, forecast: &Forecast) {
-        let shape = self.open.take().and_then(|open| open.group_read);
-        shape.inspect(|&shape| forecast.note_block(shape, has_written));
+        let Some(open) = self.open.take() else { return };
+        open.group_read.inspect(|&shape| forecast.note_block(shape, has_written));
+        open.writer_kind.inspect(|&kind| forecast.habits.note_needless(kind));
     }
 
     /// The hint that a write with these `answers` leaves, if it and the `read` before it were a compare-and-set.
@@ -187,7 +204,7 @@ impl Retries {
 
 /// Whether a transaction that begins `now`, with the statement `first`, retries the one that left `hint` when it `ended`.
 fn is_retry(hint: &RetryHint, ended: Moment, first: &Statement, now: Moment) -> bool {
-    first.text == hint.first.text && now.since(ended) <= RETRY_WITHIN
+    now.since(ended) <= RETRY_WITHIN && StatementShape::of(first) == StatementShape::of(&hint.first)
 }
 
 #[cfg(test)]
@@ -196,10 +213,10 @@ mod tests {
 
     #[test]
     fn only_a_prompt_block_with_the_same_first_statement_is_a_retry() {
-        let hint = RetryHint { first: Statement::plain("a"), remedy: Remedy::CompareAndSet(Position::MIN) };
+        let hint = RetryHint { first: Statement::plain("a 1 'x'"), remedy: Remedy::CompareAndSet(Position::MIN) };
         let is_retry = |text, after| is_retry(&hint, Moment(0), &Statement::plain(text), Moment(0) + after);
-        assert!(is_retry("a", RETRY_WITHIN));
-        assert!(!is_retry("a", 2 * RETRY_WITHIN));
-        assert!(!is_retry("b", Duration::ZERO));
+        assert!(is_retry("a 22 'y'", RETRY_WITHIN));
+        assert!(!is_retry("a 1 'x'", 2 * RETRY_WITHIN));
+        assert!(!is_retry("b 1 'x'", Duration::ZERO));
     }
 }

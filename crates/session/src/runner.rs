@@ -19,7 +19,9 @@ use crate::describe::{Describe, Parts, Split, at_the_present};
 use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::locks::Locks;
 use crate::retries::Retries;
-use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
+use crate::transaction::{
+    self, AwaitingWindow, Cause, Conclusion, Confirming, Ending, State, Transaction, is_missing_name,
+};
 use crate::validation::{Validations, Verdicts};
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, Watch, errors, request_for};
 
@@ -33,6 +35,8 @@ const AWAITED_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long a block waits for a group's rows to be fresh. A healthy site is never further behind than this.
 const REFRESH_TIME_MAX: Duration = Duration::from_millis(600);
+/// How long one waits for its window. The leader refuses it sooner, if that is for want of room.
+const WINDOW_TIME_MAX: Duration = Duration::from_millis(1500);
 
 pub struct Runner<H: Host> {
     pub host: H,
@@ -116,12 +120,19 @@ impl<H: Host> Runner<H> {
             Box::pin(self.end_leases(half)).await;
             limit.restart_defaults(self.host.now());
         }
+        // First, since a transaction with such a demand must not be sent back to an older prefix.
+        transaction.stay_after(self.locks.last_taken_at());
         if !transaction.has_answered() {
             self.has_inherited_place = std::mem::take(&mut self.keeps_place);
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
+        if ending == Ending::Commit
+            && transaction.has_answered()
+            && let Some(view) = self.host.view()
+        {
+            self.retries.learn_from(&transaction, &view, &self.shared.forecast, limit.began);
+        }
         transaction.set_locks(self.locks.held());
-        transaction.stay_after(self.locks.last_taken_at());
         let answered = transaction.answered();
         let state = transaction.execute(ending, is_block, newest_seen, limit.began);
         let (mut conclusion, was_sent) = self.drive(state, limit).await;
@@ -159,18 +170,11 @@ impl<H: Host> Runner<H> {
                         Err(Cancelled) => State::failed(errors::cancelled()),
                     }
                 }
-                State::Confirming(confirming) => {
-                    // That lease would stop the clock that this must wait for.
-                    if self.has_inherited_place {
-                        self.leave_queues();
-                    }
-                    let submission = Box::pin(self.submit(confirming.request(self.queue_id), limit)).await;
-                    limit.restart_defaults(self.host.now());
-                    confirming.resume(submission)
-                }
+                State::Confirming(confirming) => Box::pin(self.confirm(confirming, &mut limit)).await,
                 State::CheckingRequestId(checking, request) => {
                     checking.resume(Box::pin(self.submit(*request, limit)).await)
                 }
+                State::AwaitingWindow(awaiting) => Box::pin(self.await_window(*awaiting, &mut limit)).await,
                 State::Queueing(queueing) if self.take_free_rows(&queueing) => queueing.resume_without_queue(),
                 State::Queueing(queueing) => match Box::pin(self.queue(&queueing, &mut limit)).await {
                     Ok(outcome) => queueing.resume(outcome, self.host.now()),
@@ -556,6 +560,30 @@ impl<H: Host> Runner<H> {
             }
         }
         Err(self.explain_refusal(&Refusal::Stopped(Stop::OutOfMemory)))
+    }
+
+    /// Waits at the leader for the block's window, unless that is not worth it. The statement keeps half of its time to do without.
+    async fn await_window(&mut self, awaiting: AwaitingWindow, limit: &mut TimeLimit) -> State {
+        let now = self.host.now();
+        if self.queue_id.is_some() || !self.host.view().is_some_and(|view| awaiting.is_worth_it(&view, now)) {
+            return awaiting.resume_without_window();
+        }
+        let timeout = Some(limit.left(now).map_or(WINDOW_TIME_MAX, |left| WINDOW_TIME_MAX.min(left / 2)));
+        let id = LockerId(self.host.random());
+        let submission = self.submit(awaiting.request(id), TimeLimit { began: now, timeout }).await;
+        self.queue_id = matches!(submission.outcome, Outcome::Finished(_)).then_some(id);
+        limit.restart_defaults(self.host.now());
+        awaiting.resume(submission, self.host.now())
+    }
+
+    async fn confirm(&mut self, confirming: Confirming, limit: &mut TimeLimit) -> State {
+        // That lease would stop the clock that this must wait for.
+        if self.has_inherited_place {
+            self.leave_queues();
+        }
+        let submission = self.submit(confirming.request(self.queue_id), *limit).await;
+        limit.restart_defaults(self.host.now());
+        confirming.resume(submission)
     }
 
     /// Claims the transaction's rows at this node. If they are free, it has them without asking the leader.

@@ -69,6 +69,7 @@ struct Booking {
     ports: [String; 4],
     voyage: u32,
     slot: u32,
+    tries: u32,
     /// To the statements of this try.
     replies: Vec<String>,
 }
@@ -96,6 +97,13 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     let window = from..from + Duration::from_secs(arguments.seconds);
     let (mut jobs, mut arrival, mut errors) = (Vec::<Job>::new(), simulation.now(), BTreeMap::<_, u32>::new());
     while simulation.now() < window.end || jobs.iter().any(|job| job.began < window.end) {
+        if simulation.now() > window.end + Duration::from_secs(3) {
+            for job in jobs.iter().filter(|job| job.began < window.end) {
+                let replies = job.booking.as_ref().map(|it| (&it.ports, it.voyage, it.tries, &it.replies));
+                println!("still open after {:?}: {replies:?}", simulation.now() - job.began);
+            }
+            break;
+        }
         simulation.run_for(Duration::from_micros(arguments.round_trip_us))?;
         for mut job in std::mem::take(&mut jobs) {
             let (port, is_measured) = (&mut ports[job.port], window.contains(&job.began));
@@ -125,7 +133,7 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
             let (query, booking) = match random.sample(&kinds) {
                 0 => {
                     let ports = names.try_into().expect("there are four");
-                    ("BEGIN".to_owned(), Some(Booking { ports, voyage, slot, replies: Vec::new() }))
+                    ("BEGIN".to_owned(), Some(Booking { ports, voyage, slot, tries: 1, replies: Vec::new() }))
                 }
                 1 => (format!("SELECT cancel('{}', {voyage}, {slot})", names[3]), None),
                 _ => (format!("SELECT replan('{}', {voyage}, '{}', true)", names[3], names[0]), None),
@@ -195,12 +203,12 @@ impl Booking {
         if reply == "ROLLBACK" && self.replies.last().is_some_and(|it| it == "!40001")
             || reply == "!40001" && self.is_committing()
         {
-            self.replies.clear();
+            (self.tries, self.replies) = (self.tries + 1, Vec::new());
             return Some("BEGIN".into());
         }
         let is_over = reply == "ROLLBACK" || self.is_committing();
         self.replies.push(reply);
-        let Self { ports, voyage, slot, replies } = &*self;
+        let Self { ports, voyage, slot, replies, .. } = &*self;
         let at = |call: usize| format!("WHERE port = '{}' AND voyage = {voyage}", ports[call]);
         Some(match replies.len() {
             _ if is_over => return None,

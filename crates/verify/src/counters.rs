@@ -114,6 +114,10 @@ pub struct Lanes {
     pub early_commits: u64,
     pub fenced_commits: u64,
     pub turns_taken: u64,
+    #[serde(default)]
+    pub windows_given: u64,
+    #[serde(default)]
+    pub window_commits: u64,
 }
 
 pub fn first_count(key: i64) -> i64 {

@@ -103,5 +103,7 @@ fn write_lanes(out: &mut fmt::Formatter<'_>, record: &Record) -> fmt::Result {
     let sum = |count: fn(&Lanes) -> u64| by_leader.values().map(|lanes| count(lanes)).sum::<u64>();
     let (local, early) = (sum(|it| it.local_commits), sum(|it| it.early_commits));
     let (fenced, turns) = (sum(|it| it.fenced_commits), sum(|it| it.turns_taken));
+    let (given, in_windows) = (sum(|it| it.windows_given), sum(|it| it.window_commits));
+    writeln!(out, "blocks: {given} waited for a window, and {in_windows} ended their writes within it")?;
     writeln!(out, "commits: {local} local, {early} in the early lane, {fenced} behind a late fence, {turns} at a turn")
 }

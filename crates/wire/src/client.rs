@@ -56,6 +56,23 @@ pub struct Request {
     pub awaits_standby: bool,
     #[n(24)]
     pub reliance: Option<Box<Reliance>>,
+    /// With a reliance on reads that the block has yet to make: it is answered once those could be made and committed at once.
+    /// From format 12 on.
+    #[n(27)]
+    pub window: Option<Box<Window>>,
+    /// The reliance of this block's request for a window, which was granted. Every later position is recent enough for those reads.
+    #[n(28)]
+    pub confirmed: Option<Box<CopiesRead>>,
+}
+
+/// A block that wants to begin at a stop of the late clock, and to commit there. It gives its pass up with [`Queueing::Leave`].
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Window {
+    #[n(0)]
+    pub locker: LockerId,
+    /// Those that it expects to be shown, and then to write. A [`RowGrant`] says whether it has them.
+    #[cbor(n(1), with = "adapter")]
+    pub rows: Vec<Bytes>,
 }
 
 /// What an open block has read on its own node. The request's position must be as recent as if its program had read that.
@@ -90,6 +107,12 @@ impl CopiesRead {
         self.0.len() > count
     }
 
+    /// Whether any of these has all that a read of `summary` uses of `fragment`.
+    pub fn covers(&self, fragment: Fragment, summary: Option<&Summary>) -> bool {
+        let has_all = |read: Option<&Summary>| read.is_none_or(|read| summary.is_some_and(|it| read.covers(it)));
+        self.iter().any(|(of, read)| of == fragment && has_all(read))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Fragment, Option<&Summary>)> {
         self.0.iter().map(|(fragment, summary)| (*fragment, summary.as_ref()))
     }
@@ -109,7 +132,7 @@ pub struct RowUses {
 /// What a block must know about the rows that it has been given.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct RowGrant {
-    /// The rows that a retry has not been given with its lease. See [`RowUses::deferrable`].
+    /// The rows that it has not been given with its lease or its window. See [`RowUses::deferrable`].
     #[cbor(n(0), with = "adapter")]
     pub deferred: Vec<Bytes>,
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use tidemark_base::{CopyState, Fragment, Keys, Moment, Plan, Position, SiteId, Tick, Workload};
+use tidemark_base::{
+    CopyState, Fragment, Keys, LayoutId, Mode, Moment, Plan, Position, SiteId, Summary, Tick, Workload,
+};
 
 use super::{Pin, Readers, RowClaim, WantedRows};
 use crate::context::Context;
@@ -119,6 +121,32 @@ impl View {
             are_free &= newest <= at && !self.hears_late_of(Fragment::of(key));
         }
         are_free
+    }
+
+    /// Whether a transaction that writes can read so much of `fragment` only at a turn of the late clock.
+    pub fn needs_turn(&self, fragment: Fragment, summary: Option<&Summary>) -> bool {
+        let is_exact = |writer: SiteId| {
+            let late = self.frontier.promises(writer).late.get(&fragment);
+            late.is_some_and(|late| late.summary.as_ref().zip(summary).is_none_or(|(kept, read)| !kept.covers(read)))
+        };
+        self.frontier.has_late_lane() && self.other_writers(fragment).any(is_exact)
+    }
+
+    /// Whether its writers' late marks come as they should.
+    pub fn keeps_up_with(&self, now: Moment, fragment: Fragment) -> bool {
+        let oldest = self.time.at(now) - self.context.tuning.timeouts.stall;
+        self.other_writers(fragment).all(|writer| self.frontier.promises(writer).marks.late > oldest)
+    }
+
+    /// Whether the site's late lane can write `fragment` without a fence on all that it writes there.
+    pub fn writes_late(&self, fragment: Fragment) -> bool {
+        fragment.table.layout < LayoutId::PRIVATE || self.frontier.own.late.contains_key(&fragment)
+    }
+
+    fn other_writers(&self, fragment: Fragment) -> impl Iterator<Item = SiteId> {
+        let is_used = self.context.holding(fragment).is_some_and(|it| it.mode != Mode::Report);
+        let writers = if is_used { self.context.placement().writers(fragment.owner) } else { &[] };
+        writers.iter().copied().filter(|&writer| writer != self.site())
     }
 
     /// Whether another site can acknowledge a write to `fragment` a link before this site's present gets there.

@@ -52,6 +52,13 @@ pub struct LaneStatus {
     pub waiting_commits: u64,
     /// Commits, among those that waited, for which the late clock stood still.
     pub turns_taken: u64,
+    /// Blocks that waited for a window before they began, those that wrote and ended within it, and those that it closed on.
+    #[serde(default)]
+    pub windows_given: u64,
+    #[serde(default)]
+    pub window_commits: u64,
+    #[serde(default)]
+    pub windows_missed: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -15,12 +15,13 @@ pub struct LeaseTuning {
     pub retry_lease_max: Duration,
     /// The longest lease, for a retry whose client is known to be slow. A clock that stops for much longer counts as stalled.
     pub slow_lease_max: Duration,
+    /// The lease and the place of a block that has been given a window. Writes in one piece wait for it.
+    pub pass_lease_max: Duration,
     /// A row that others have written within this time is not free: a block that selects it `FOR UPDATE` asks the leader.
     pub contended_for: Duration,
     /// A clock that leases have held at one tick for this long must move before another is granted.
     pub lease_hold_max: Duration,
-    /// The same for a late clock whose next stop is overdue. Other sites' turns begin only when it gets there, so they would hold
-    /// their own clocks later still.
+    /// How long clients may keep a late clock from its next stop, but for a last try. Other sites' turns begin only when it gets there.
     pub overdue_hold_max: Duration,
 }
 
@@ -32,9 +33,10 @@ impl Default for LeaseTuning {
             lease_max: Duration::from_millis(20),
             retry_lease_max: Duration::from_millis(100),
             slow_lease_max: Duration::from_millis(300),
+            pass_lease_max: Duration::from_millis(45),
             contended_for: Duration::from_millis(500),
             lease_hold_max: Duration::from_millis(50),
-            overdue_hold_max: Duration::from_millis(5),
+            overdue_hold_max: Duration::from_millis(10),
         }
     }
 }

@@ -152,6 +152,10 @@ impl Reading {
         )?;
         let turns = [([], lanes.turns_taken as f64)];
         out.counters("tidemark_turn_commits", "Writes for which the late clock stood still.", turns)?;
+        let windows =
+            [("given", lanes.windows_given), ("committed", lanes.window_commits), ("missed", lanes.windows_missed)];
+        let windows = windows.map(|(outcome, count)| ([("outcome", outcome)], count as f64));
+        out.counters("tidemark_block_windows", "Blocks that waited for a window before they began.", windows)?;
         let share = lanes.recent_local_share.map(|share| ([], share));
         out.gauges("tidemark_local_write_ratio", "The share of the last ten seconds' writes that was local.", share)
     }

@@ -3,6 +3,8 @@
 //! Such answers come from a snapshot, which holds the transaction's writes back. Each call keeps a digest of the answer
 //! that it gave. If the snapshot has to move, and again at COMMIT, the calls are replayed and must give the same answers.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_base::{Access, Position, SiteId, Stop, Workload};
 use tidemark_core::{CopiesRead, ReadRequest, Refusal, RowGrant, RowUses, Snapshot, Step};
@@ -39,6 +41,8 @@ pub struct Interactive {
     pub answered_rows: usize,
     /// Those that its lease has left out. It queues for them when an answer is about to show one.
     pub deferred_rows: Vec<Bytes>,
+    /// Those that a call has selected FOR UPDATE which must be confirmed first. If it loses there, its retry wants them.
+    unqueued_rows: Vec<Bytes>,
     /// Whether it has waited for its rows at the leader. The site's clock may be standing still for it.
     pub has_had_rows: bool,
     /// By answered call, for the first few. They serve to name the row in a `40001`, and to plan the retry.
@@ -79,6 +83,7 @@ impl Interactive {
             queued_rows: Vec::new(),
             answered_rows: 0,
             deferred_rows: Vec::new(),
+            unqueued_rows: Vec::new(),
             has_had_rows: false,
             reads: Vec::new(),
         }
@@ -139,8 +144,31 @@ impl Interactive {
 
     /// The rows that it has queued for, and those that it has both shown to its client and written.
     pub fn rows_relied_on(&self) -> impl Iterator<Item = &Bytes> {
-        let shown = self.reads.iter().filter(|it| it.are_shown).flat_map(|it| &it.rows).map(|read| &read.key);
-        self.queued_rows.iter().chain(&self.deferred_rows).chain(shown.filter(|key| self.snapshot.has_written(key)))
+        let shown = self.shown().map(|read| &read.key);
+        self.queued_rows
+            .iter()
+            .chain(&self.deferred_rows)
+            .chain(&self.unqueued_rows)
+            .chain(shown.filter(|key| self.snapshot.has_written(key)))
+    }
+
+    /// The rows that it has shown to its client, and has written.
+    pub fn shown_rows_to_write(&self) -> impl Iterator<Item = &Bytes> {
+        self.shown().map(|read| &read.key).filter(|key| self.snapshot.has_written(key))
+    }
+
+    pub fn has_shown_row_written_within(&self, span: Duration) -> bool {
+        let Some(at) = self.position() else { return false };
+        self.shown().filter_map(|read| read.written).any(|written| written <= at && at.tick.since(written.tick) < span)
+    }
+
+    /// By answered call, for the first few.
+    pub fn keys_read(&self) -> Vec<Vec<&Bytes>> {
+        self.reads.iter().map(|call| call.rows.iter().map(|read| &read.key).collect()).collect()
+    }
+
+    fn shown(&self) -> impl Iterator<Item = &Read> {
+        self.reads.iter().filter(|it| it.are_shown).flat_map(|it| &it.rows)
     }
 
     pub fn written_rows(&self) -> impl Iterator<Item = &Bytes> {
@@ -152,7 +180,9 @@ impl Interactive {
         let mut uses = RowUses::default();
         for key in rows.iter().filter(|_| self.reads.len() == answered) {
             let first_shown = self.reads.iter().position(|it| it.are_shown && it.rows.iter().any(|it| it.key == *key));
-            match first_shown.or(self.queued_rows.contains(key).then_some(answered)) {
+            match first_shown
+                .or((self.queued_rows.contains(key) || self.unqueued_rows.contains(key)).then_some(answered))
+            {
                 Some(DEFERRABLE_FROM_CALL..) => uses.deferrable.push(key.clone()),
                 None if culprit != Some(key) => uses.blind.push(key.clone()),
                 _ => {}
@@ -161,12 +191,16 @@ impl Interactive {
         uses
     }
 
+    pub fn note_unqueued_rows(&mut self, answers: &[Answer]) {
+        self.unqueued_rows = answers.iter().flat_map(|answer| &answer.notes.for_update).cloned().collect();
+    }
+
     /// It has been given its rows, and has been restarted.
     pub fn note_grant(&mut self, grant: Option<RowGrant>) {
         let deferred = grant.map(|it| it.deferred).unwrap_or_default();
         self.queued_rows.retain(|key| !deferred.contains(key));
         self.answered_rows = self.answered_rows.min(self.queued_rows.len());
-        (self.has_had_rows, self.deferred_rows) = (true, deferred);
+        self.deferred_rows = deferred;
     }
 
     /// The eager peers of what it has written.

@@ -10,11 +10,12 @@
 //!       ^            │ ^ │                                            │          RolledBack or Failed
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
 //!       │            │ │ ├─> Confirming   no lag, or an idle write    │
+//!       │            │ │ ├─> AwaitingWindow  blocks like it need one  │
 //!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
 //!       │            │ │ ├─> Refreshing   it has read a group's rows  │
 //!       │            │ │ ├─> Drawing      sequence values, locks <────┤
 //!       │            │ │ ├─> Validating   a new unique index  <───────┘
-//!       │            │ └─┘   (these six run it again)
+//!       │            │ └─┘   (these all run it again)
 //!       │            v
 //!       │          CheckingRequestId, if it has one
 //!       │            │
@@ -53,9 +54,11 @@ use self::draft::KeptDraft;
 use self::interactive::Interactive;
 pub use self::local::is_missing_name;
 pub use self::retry_hint::{Rehearsal, Remedy, RetryHint};
-pub use self::states::{Queueing, State};
+use self::states::Pass;
+pub use self::states::{AwaitingWindow, Confirming, Queueing, State};
 use crate::Location;
 use crate::forecast::BlockKind;
+use crate::habits::Habit;
 use crate::job::INLINE_BYTES_MAX;
 use crate::known::Known;
 use crate::settings::Settings;
@@ -122,6 +125,9 @@ pub struct Transaction {
     pub known: Option<Arc<Known>>,
     /// How it avoids the fate of an earlier try. It is set before its first run.
     pub remedy: Option<Remedy>,
+    /// What blocks like it go on to do, until it has asked for a window.
+    pub habit: Option<Box<Habit>>,
+    pass: Option<Box<Pass>>,
     /// How it asked for a lease, if the leader refused or it has gone on as a [spare](Self::update_spare). Its retry asks again,
     /// even if this try fails before its first write.
     earlier_rehearsal: Option<Arc<Rehearsal>>,
@@ -142,6 +148,8 @@ struct Demands {
     timeout: Option<Duration>,
     /// `tidemark.max_lag` at the latest call.
     latest_max_lag: Option<Duration>,
+    /// Whether that has changed since the snapshot's last answer.
+    has_new_max_lag: bool,
     /// `tidemark.hold_writes`.
     may_hold_writes: bool,
     /// The settings of its first call under `tidemark.counters`.
@@ -207,6 +215,7 @@ impl Transaction {
                 exactly_at,
                 timeout: None,
                 latest_max_lag: None,
+                has_new_max_lag: false,
                 may_hold_writes: false,
                 counters: None,
                 awaits_standby: false,
@@ -214,6 +223,8 @@ impl Transaction {
             interactive: None,
             known: None,
             remedy: None,
+            habit: None,
+            pass: None,
             earlier_rehearsal: None,
             memory,
         }
@@ -253,7 +264,7 @@ impl Transaction {
         let max_lag = settings.freshness.max_lag;
         if std::mem::replace(&mut demands.latest_max_lag, max_lag) != max_lag && max_lag.is_some() && self.answered > 0
         {
-            demands.read.began = arrived;
+            (demands.read.began, demands.has_new_max_lag) = (arrived, true);
             self.unconfirmed.take_if(|_| settings.freshness.wants_present());
         }
         demands.read.freshness = demands.read.freshness.and(settings.freshness);
@@ -342,6 +353,12 @@ impl Transaction {
         Some(BlockKind::of(self.program.identity.as_deref(), first))
     }
 
+    /// The same whatever its values, for what blocks that begin so [go on to do](crate::habits).
+    pub fn writer_kind(&self) -> Option<BlockKind> {
+        let first = self.first_call().filter(|call| !call.read_only && self.unanswered_bytes <= INLINE_BYTES_MAX)?;
+        Some(BlockKind::loosely_of(self.program.identity.as_deref(), first))
+    }
+
     /// The same for a READ ONLY transaction, unless its client has demands that an older prefix might not meet.
     pub fn reader_kind(&self) -> Option<BlockKind> {
         let is_easy = self.demands.read.freshness == Default::default() && self.demands.exactly_at.is_none();
@@ -422,6 +439,13 @@ impl Transaction {
         }
     }
 
+    /// The same after a wait at the leader, which ended `now`.
+    fn restart_after_wait(&mut self, position: Position, now: Moment) {
+        let ended = self.wall_clock_at(now);
+        self.program.calls[self.answered..].iter_mut().for_each(|call| call.waited_until = Some(ended));
+        self.restart_from(position);
+    }
+
     /// Records that the client is being given these answers to all the unanswered calls.
     fn note_answered(&mut self, answers: &mut [Answer]) {
         assert_eq!(answers.len(), self.unanswered().len(), "a run that is done has answered every call");
@@ -435,7 +459,24 @@ impl Transaction {
             }
         }
         interactive.answered_rows = interactive.queued_rows.len();
+        self.demands.has_new_max_lag = false;
         self.pass_unanswered();
+    }
+
+    /// What it demands of a run at the leader. `max_lag` counts from its first query, so any position from its snapshot's on meets that.
+    /// The leader would count it anew, and a wait for the clock would end the block's lease or window.
+    fn freshness_at_leader(&self) -> Freshness {
+        let demanded = self.demands.read.freshness;
+        let has_asked_writers = self.unconfirmed.as_ref().is_some_and(Vec::is_empty)
+            || self.leased_retry().is_some() && self.demands.read.began == self.began;
+        let is_met = demanded.max_lag.is_some()
+            && self.has_answered()
+            && !self.demands.has_new_max_lag
+            && (has_asked_writers || !demanded.wants_present());
+        match self.position().filter(|_| is_met) {
+            Some(position) => Freshness { max_lag: None, after: demanded.after.max(Some(position)) },
+            None => demanded,
+        }
     }
 
     fn pass_unanswered(&mut self) {
@@ -484,11 +525,14 @@ impl Transaction {
         }
     }
 
-    /// For a replay of `call` that read `reads`, and did not give the answer that the client saw.
-    fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
+    /// For a replay of `call` that read `reads` at `position`, and did not give the answer that the client saw.
+    fn answer_changed(&mut self, call: usize, reads: &[Read], position: Position) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
-        let has_asked_for_lease = self.leased_retry().is_some() || self.earlier_rehearsal.is_some();
+        let has_asked_for_lease =
+            self.leased_retry().is_some() || self.earlier_rehearsal.is_some() || self.pass.is_some();
+        // It was only too late, and another window holds up less than a lease does.
+        let has_missed_window = self.pass.as_ref().is_some_and(|pass| position.tick > pass.position.tick);
         let retry_hint = if only_reads && !has_asked_for_lease {
             let program = std::mem::replace(&mut self.program, Program::empty());
             RetryHint::for_read(program, self.answered).filter(|_| self.unanswered_bytes <= INLINE_BYTES_MAX)
@@ -499,7 +543,8 @@ impl Transaction {
             let uses = self.interactive.as_ref().map(|it| it.uses_of(&rows, self.answered, row.as_ref()));
             let rows = (rows, uses.unwrap_or_default());
             let earlier = self.rehearsal().map(Arc::as_ref);
-            let remedy = if self.is_short() || earlier.is_some() { Remedy::Lease } else { Remedy::LeaseForLastTry };
+            let is_leased = self.is_short() && !has_missed_window || earlier.is_some();
+            let remedy = if is_leased { Remedy::Lease } else { Remedy::LeaseForLastTry };
             self.program.calls.first().filter(|_| self.schema_changes.is_empty()).map(|first| {
                 let rehearsal = Rehearsal::new(self.cheap_calls(), rows, self.client_time, earlier);
                 Box::new(RetryHint { first: first.statement.clone(), remedy: remedy(Arc::new(rehearsal)) })

@@ -89,6 +89,8 @@ impl Transaction {
             memory: _,
             // Its lease ends with it. The copy keeps how it was asked for.
             remedy: _,
+            habit: _,
+            pass: _,
             earlier_rehearsal: _,
         } = self;
         // A ROLLBACK TO may have changed the last call since it was copied.

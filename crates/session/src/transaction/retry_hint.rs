@@ -35,6 +35,7 @@ pub enum Remedy {
     /// Ask for a lease first.
     Lease(Arc<Rehearsal>),
     /// Try once more without one. A long COMMIT that has a lease takes the whole site, which one chance loss does not justify.
+    /// And a block that has only missed its window asks for another.
     LeaseForLastTry(Arc<Rehearsal>),
     /// Read, and if any of the rows has changed since this position, ask for a lease on it and read again.
     CompareAndSet(Position),

@@ -2,6 +2,7 @@
 //! parent module has the diagram.
 
 mod confirming;
+mod window;
 
 use std::time::Duration;
 
@@ -14,7 +15,9 @@ use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
 
-use self::confirming::Confirming;
+pub use self::confirming::Confirming;
+pub use self::window::AwaitingWindow;
+pub(super) use self::window::Pass;
 use super::drawing::Shortfalls;
 use super::interactive::{Interactive, shows_rows};
 use super::local::{Classify, LocalResult};
@@ -39,6 +42,7 @@ pub enum State {
     CatchingUp(CatchingUp),
     Confirming(Confirming),
     CheckingRequestId(Box<CheckingRequestId>, Box<Request>),
+    AwaitingWindow(Box<AwaitingWindow>),
     Queueing(Box<Queueing>),
     Refreshing(Box<Refreshing>),
     Drawing(Box<Drawing>),
@@ -186,6 +190,7 @@ impl Running {
             LocalResult::Ran { report, receipt, rights, is_fruitless_write, copies_read } => {
                 if let Some(doubt) = self.0.transaction.doubt(is_fruitless_write, self.0.ending, &receipt, &copies_read)
                 {
+                    self.0.transaction.interactive.iter_mut().for_each(|it| it.note_unqueued_rows(&report.answers));
                     return State::Confirming(Confirming(self.0, doubt));
                 }
                 if let Some(refusal) = self.0.transaction.unconfirmed_read(&receipt) {
@@ -238,7 +243,7 @@ impl CheckingRequestId {
         let lock_error = if let Some(Err(Cause::Error(error))) = &run { Some(error.clone()) } else { None };
         let is_done = matches!(&run, Some(Ok(run)) if matches!(run.report.end, End::Done));
         let proceed = |execution: Execution| match run {
-            Some(Ok(run)) => execution.proceed(run),
+            Some(Ok(run)) => execution.await_window(run),
             Some(Err(cause)) => State::Concluded(Conclusion::Failed(None, cause)),
             None => State::failed(SqlError::new(
                 sqlstate::SERIALIZATION_FAILURE,
@@ -312,13 +317,16 @@ impl Queueing {
                     }
                     (uses, _) => uses.clone(),
                 };
-                Request { is_retry: true, lease: Some(it.lease), uses, ..request_for(&it.program) }
+                // Its first query must not wait for the clock that its lease stops.
+                let freshness = transaction.freshness_at_leader();
+                Request { is_retry: true, lease: Some(it.lease), uses, freshness, ..request_for(&it.program) }
             }
             None => {
                 // With what the client has seen, so that the leader can tell if the block has lost already.
                 let calls = transaction.is_short().then(|| transaction.program.calls.clone());
                 let program = calls.map_or_else(Program::empty, |calls| transaction.program.with_calls(calls));
-                Request { is_retry: self.is_for_next_transaction(), ..request_for(&program) }
+                let confirmed = transaction.confirmed_by_window();
+                Request { is_retry: self.is_for_next_transaction(), confirmed, ..request_for(&program) }
             }
         }
     }
@@ -349,11 +357,11 @@ impl Queueing {
                 return self.execution.check_request_id(run, rights);
             }
             (Some(Finished { position, grant, .. }), _) => {
-                let (ended, answered) = (transaction.wall_clock_at(now), transaction.answered);
-                transaction.program.calls[answered..].iter_mut().for_each(|call| call.waited_until = Some(ended));
-                transaction.restart_from(position);
+                transaction.restart_after_wait(position, now);
                 if let Some(interactive) = &mut transaction.interactive {
                     interactive.note_grant(grant.map(|it| *it));
+                    // One that has had a window must still have any later demands confirmed.
+                    interactive.has_had_rows = transaction.pass.is_none();
                 }
             }
             (None, Some(run)) => return self.execution.conclude(run),
@@ -537,6 +545,7 @@ impl Execution {
         let (request_id, is_under_way) = (self.request_id(), self.transaction.has_answered());
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
+        let (confirmed, freshness) = (self.transaction.confirmed_by_window(), self.transaction.freshness_at_leader());
         let Transaction { program, interactive, location, demands, early_answers, .. } = &mut *self.transaction;
         let request_id = request_id.map(|it| it.after(early_answers.clone()));
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
@@ -546,10 +555,11 @@ impl Execution {
         let peers = written.map_or_else(Vec::new, |interactive| interactive.eager_peers(location));
         let request = Request {
             program: program.encode_and_share(),
-            freshness: demands.read.freshness,
+            freshness,
             peers,
             is_under_way,
             yields,
+            confirmed,
             awaits_standby: demands.awaits_standby,
             ..Request::default()
         };
@@ -571,7 +581,7 @@ impl Execution {
         let position = Some(run.receipt.position);
         // A reader has no effects to repeat, and may not fill the disk with ids.
         let is_due = rights.may_write() && (commits || self.transaction.request_id_checked_for < position);
-        let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.proceed(run) };
+        let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.await_window(run) };
         let request_id = request_id.having_read(self.transaction.copies_relied_on().filter(|_| commits).collect());
         self.transaction.request_id_checked_for = position;
         let answers = &run.report.answers;
@@ -622,7 +632,7 @@ impl Execution {
     }
 
     /// Queues for the rows that a run on this node wants, unless it has done so already.
-    fn proceed(mut self, run: FinishedRun) -> State {
+    fn queue_for_rows(mut self, run: FinishedRun) -> State {
         let Transaction { interactive, location, remedy, .. } = &mut *self.transaction;
         let may_queue = matches!(run.report.end, End::Done) && self.queueings < QUEUEINGS_MAX;
         let Some(interactive) = interactive.as_mut().filter(|_| may_queue) else {
@@ -733,7 +743,7 @@ impl Execution {
             End::Failed(error) => Some(transaction.cause_of(error, answers.len())),
             End::Changed { call, reads } => {
                 answers.clear();
-                Some(transaction.answer_changed(call, &reads))
+                Some(transaction.answer_changed(call, &reads, receipt.position))
             }
             // Under a savepoint it stays open, and the first attempt may have gone on from the same failure.
             End::Repeat(position, _) if self.ending == Ending::Rollback && transaction.ends_unlike_first => {

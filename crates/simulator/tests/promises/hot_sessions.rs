@@ -12,6 +12,7 @@ use crate::cluster::{millis, start_with};
 mod counters;
 mod crowds;
 mod handovers;
+mod windows;
 
 const ONE_SITE: &str = "sites = { A = 1 }";
 const TWO_IN_A_GROUP: &str = r#"

@@ -104,6 +104,9 @@ impl Currency {
             if table.layout < LayoutId::PRIVATE || mode == Mode::Own || is_waived && !wants_present {
                 continue;
             }
+            if !wants_present && is_confirmed(it, fragment, summary) {
+                continue;
+            }
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
                 let contacts = &look.env.contacts;
@@ -229,6 +232,17 @@ fn later_reads(context: &Context, env: &Environment, it: &Transaction) -> BTreeS
     let copies = placement.holdings(context.site).filter(|(layout, ..)| *layout >= LayoutId::PRIVATE);
     let writers = copies.flat_map(|(_, owner, _)| placement.writers(owner).iter().map(move |&writer| (owner, writer)));
     writers.filter(|&(_, writer)| writer != context.site).collect()
+}
+
+/// Whether the transaction's block has been given a position that is recent enough for this read, as every later one then is.
+fn is_confirmed(it: &Transaction, fragment: Fragment, summary: Option<&Summary>) -> bool {
+    #[cfg(debug_assertions)]
+    if it.window.is_some() && crate::Mistake::WindowWithoutQuestion.is_planted()
+        || it.confirmed.is_some() && crate::Mistake::WindowConfirmsAllCopies.is_planted()
+    {
+        return true;
+    }
+    it.confirmed.as_ref().is_some_and(|confirmed| confirmed.covers(fragment, summary))
 }
 
 /// No other site can have a later version of a row that a run writes, since that would have had to read this one.

@@ -111,6 +111,11 @@ impl Execution {
             if let Some((_, keys)) = transaction.joining() {
                 keys.iter().for_each(|key| run.reads.push(Read::whole(Keys::One(key))));
             }
+            // Only the marks tell whether a window is open, so the key is one that no row has.
+            let coming = transaction.reliance.iter().filter(|_| transaction.window.is_some());
+            for (fragment, summary) in coming.flat_map(|it| it.reads.iter()) {
+                run.reads.push(Read { keys: Keys::One(&fragment.prefix()), summary });
+            }
             run.execute(&transaction.program)
         };
         let kept = match resumed {

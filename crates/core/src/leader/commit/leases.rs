@@ -10,7 +10,8 @@
 //!   Rows that it writes blind or has deferred are left open to them.
 //!
 //! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
-//! [`crate::Tuning::lease_hold_max`] must move before another is granted, and much sooner if that would make other sites late.
+//! [`crate::LeaseTuning::lease_hold_max`] must move before another is granted. Other sites wait for a late clock to reach its next
+//! stop, so only a last try keeps it from that for more than [`crate::LeaseTuning::overdue_hold_max`]. That goes for [passes](super::windows) too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,12 +31,21 @@ use crate::run::{Ran, Reads};
 use crate::site::Frontier;
 use crate::{LockerId, Tuning};
 
+/// After last tries have held the late clock, it goes on unheld for this many times as long.
+const RESTS_PER_HOLD: u32 = 4;
+
 pub(in crate::leader) struct Leases {
     context: Arc<Context>,
     leases: BTreeMap<LockerId, Lease>,
     /// For each lane: the last tick at which its clock was held for a lease, and since when.
     early_held: Option<(Tick, Moment)>,
     late_held: Option<(Tick, Moment)>,
+    /// The last tick at which the late clock was kept from its next stop, and since when.
+    late_overdue: Option<(Tick, Moment)>,
+    /// When that hold is over, until it is.
+    overdue_until: Option<Moment>,
+    /// Until when no last try may begin to hold it, since others have just held it for longer than that.
+    late_rests_until: Moment,
     /// Until when the early clock stays at a tide for a client that has just committed, and is expected straight back.
     lingers_until: Option<Moment>,
 }
@@ -71,12 +81,21 @@ struct Lease {
 
 impl Leases {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, leases: BTreeMap::new(), early_held: None, late_held: None, lingers_until: None }
+        Self {
+            context,
+            leases: BTreeMap::new(),
+            early_held: None,
+            late_held: None,
+            late_overdue: None,
+            overdue_until: None,
+            late_rests_until: Moment(0),
+            lingers_until: None,
+        }
     }
 
     /// Gives a lease to the block that `join` speaks for, which has just run and read `reads`. The lease takes over the
-    /// request's fences, and leaves it those of any earlier lease to lift.
-    pub fn grant(&mut self, env: &Environment, join: &mut Transaction, mut reads: Reads) {
+    /// request's fences, and leaves it those of any earlier lease to lift. If the block has a pass, that says `until` when.
+    pub fn grant(&mut self, env: &Environment, join: &mut Transaction, mut reads: Reads, until: Option<Moment>) {
         let (now, frontier) = (env.now, &env.pending.frontier);
         let (locker, mut rows) =
             join.joining().map(|(locker, rows)| (locker, rows.to_vec())).expect("it asked for a place");
@@ -91,6 +110,7 @@ impl Leases {
         let asked = join.lease.min(tuning.leases.slow_lease_max).min(tuning.timeouts.stall * 3 / 5);
         // An open standing fence would otherwise close until the next tide, as soon as a holder began to read behind it.
         let needs_open_fence = join.is_last_try() && join.claim.is_sharing();
+        let length = if is_long { tuning.leases.retry_lease_max.max(asked) } else { tuning.leases.lease_max };
         let lease = Lease {
             lane: join.lane,
             has_standing_fence: join.claim.is_sharing(),
@@ -102,7 +122,7 @@ impl Leases {
             stops_clock: join.is_retry && depends_on_clock || needs_open_fence,
             is_awaited: false,
             may_hold_clock: true,
-            until: now + if is_long { tuning.leases.retry_lease_max.max(asked) } else { tuning.leases.lease_max },
+            until: until.unwrap_or(now + length),
             rows,
             reads,
             open_rows,
@@ -112,13 +132,20 @@ impl Leases {
         (join.claim, join.late_claim) = self.leases.insert(locker, lease).map(|it| it.claims).unwrap_or_default();
     }
 
-    /// Keeps this site's writers off `rows`, which a node has given to `locker` without asking. Such a lease has no fences.
-    pub fn protect(&mut self, now: Moment, frontier: &Frontier, locker: LockerId, rows: Vec<Bytes>) {
+    /// Keeps this site's writers off `rows`, which `locker` has been given without a run, and says whether it can. Such a lease has no fences.
+    pub fn protect(
+        &mut self,
+        now: Moment,
+        frontier: &Frontier,
+        locker: LockerId,
+        rows: Vec<Bytes>,
+        until: Moment,
+    ) -> bool {
         let is_late = |key: &Bytes| frontier.own.late.contains_key(&Fragment::of(key));
         let is_in_way = |(&other, lease): (&LockerId, &Lease)| other != locker && lease.protects(rows.iter());
         // With two lanes, an early row's writers are far ahead of the present, and cannot wait for it.
         if frontier.has_late_lane() && !rows.iter().any(is_late) || self.leases.iter().any(is_in_way) {
-            return;
+            return false;
         }
         let lane = if frontier.has_late_lane() { Lane::Late } else { Lane::Early };
         // It cannot be made to wait for a step, and at a busy site one always begins before the last has ended.
@@ -139,7 +166,7 @@ impl Leases {
             stops_clock: false,
             is_awaited: false,
             may_hold_clock,
-            until: now + self.context.tuning.leases.lease_max,
+            until,
         });
         for key in rows {
             if !lease.rows.contains(&key) {
@@ -147,6 +174,7 @@ impl Leases {
                 lease.rows.push(key);
             }
         }
+        true
     }
 
     /// A COMMIT takes over its block's fences. The rest of the lease lasts until the COMMIT has had its first chance,
@@ -224,6 +252,7 @@ impl Leases {
     /// Those whose leases last no longer than `now`.
     pub fn expired(&mut self, now: Moment) -> Vec<LockerId> {
         self.lingers_until.take_if(|until| now >= *until);
+        self.overdue_until.take_if(|until| now >= *until);
         self.leases.iter().filter(|(_, lease)| now >= lease.until).map(|(&locker, _)| locker).collect()
     }
 
@@ -312,18 +341,56 @@ impl Leases {
             .any(|lease| lease.is_last_try && lease.rows.iter().any(|key| Fragment::of(key) == fragment))
     }
 
-    /// Whether moving the late clock to `step` would cost a block its chance.
-    pub fn holds_late_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick) -> bool {
-        let at = Position::start_of(step, self.context.rank());
-        let holds = self.with_say_over(Lane::Late).any(|lease| {
+    /// Whether the late clock must not move to `step`, since that would cost a block its chance. So it does any that has a pass.
+    pub fn holds_late_clock(
+        &mut self,
+        now: Moment,
+        frontier: &Frontier,
+        step: Tick,
+        next_stop: Tick,
+        has_passes: bool,
+    ) -> bool {
+        let (at, clock) = (Position::start_of(step, self.context.rank()), frontier.clock(Lane::Late));
+        let needs_clock = |lease: &&Lease| {
             lease.stops_clock || lease.is_awaited || lease.reads.limit(&self.context, frontier, at).is_some()
-        });
-        holds && note_hold(&mut self.late_held, now, frontier.clock(Lane::Late))
+        };
+        let for_last_try = self.with_say_over(Lane::Late).filter(needs_clock).map(|lease| lease.is_last_try).max();
+        if for_last_try.is_some() {
+            note_hold(&mut self.late_held, now, clock);
+        } else if !has_passes {
+            return false;
+        }
+        if step >= next_stop && !self.is_overdue(clock) {
+            self.late_overdue = Some((clock, now));
+            self.overdue_until = Some(now + self.context.tuning.leases.overdue_hold_max);
+        }
+        let is_over = self.overdue_hold_left(now, clock).is_zero();
+        if let Some((_, since)) = self.late_overdue.filter(|_| is_over && for_last_try == Some(true)) {
+            self.late_rests_until = now + RESTS_PER_HOLD * now.since(since);
+        }
+        !is_over || for_last_try == Some(true)
     }
 
-    /// When the next lease expires.
+    /// Whether a request for a last try's lease must wait, since the late clock has yet to make up for the last.
+    pub fn must_rest(&self, now: Moment, join: &Transaction) -> bool {
+        join.lane == Lane::Late && join.is_last_try() && now < self.late_rests_until
+    }
+
+    /// Whether the late clock, which is at `clock`, is being kept from its next stop.
+    pub fn is_overdue(&self, clock: Tick) -> bool {
+        self.late_overdue.is_some_and(|(tick, _)| tick == clock)
+    }
+
+    /// For how much longer it may be.
+    pub fn overdue_hold_left(&self, now: Moment, clock: Tick) -> Duration {
+        let since = self.late_overdue.filter(|_| self.is_overdue(clock)).map_or(now, |(_, since)| since);
+        self.context.tuning.leases.overdue_hold_max.saturating_sub(now.since(since))
+    }
+
+    /// When the next lease or hold ends.
     pub fn wake_at(&self) -> Moment {
-        self.leases.values().map(|lease| lease.until).chain(self.lingers_until).min().unwrap_or(Moment::MAX)
+        let holds = self.lingers_until.into_iter().chain(self.overdue_until);
+        self.leases.values().map(|lease| lease.until).chain(holds).min().unwrap_or(Moment::MAX)
     }
 
     /// The leases that may hold the clock of `lane`.
@@ -433,7 +500,13 @@ mod tests {
         let is_held_at = |&millis: &u8| {
             let now = Moment(0) + Duration::from_millis(millis.into());
             leases.expired(now).into_iter().for_each(|locker| drop(leases.end(locker, &mut Waiting::default())));
-            leases.protect(now, &frontier, LockerId(millis.into()), vec![fragment.key(&[millis])]);
+            leases.protect(
+                now,
+                &frontier,
+                LockerId(millis.into()),
+                vec![fragment.key(&[millis])],
+                now + Duration::from_millis(20),
+            );
             leases.note_awaited();
             leases.holds_early_clock(now, &frontier, Tick(1000), true)
         };

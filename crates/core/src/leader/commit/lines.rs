@@ -28,7 +28,7 @@ pub(super) struct Lines {
 }
 
 pub(super) struct Place {
-    keys: Vec<Bytes>,
+    pub keys: Vec<Bytes>,
     /// A place does not expire before it has been granted. Until then its locker has a request waiting here, and that has
     /// a deadline of its own.
     pub expires: Moment,
@@ -122,13 +122,18 @@ impl Lines {
         self.places.get(&locker)?.keys.iter().flat_map(|key| self.taking_part(key)).find(|&other| other != locker)
     }
 
-    /// Whether `locker` is behind `other`, directly or through fewer than `steps` others.
-    pub fn waits_for(&self, locker: LockerId, other: LockerId, steps: usize) -> bool {
+    /// If `locker` is behind `other`, directly or through fewer than `steps` others: those others, and then `locker`.
+    pub fn chain_to(&self, locker: LockerId, other: LockerId, steps: usize) -> Option<Vec<LockerId>> {
         let mut ahead: Vec<_> = self.places[&locker].keys.iter().flat_map(|key| self.front(key)).collect();
         ahead.sort_unstable();
         ahead.dedup();
         ahead.retain(|&first| first != locker);
-        ahead.into_iter().any(|first| first == other || steps > 1 && self.waits_for(first, other, steps - 1))
+        let mut chain = ahead.into_iter().find_map(|first| match first == other {
+            true => Some(Vec::new()),
+            false => self.chain_to(first, other, Some(steps - 1).filter(|&steps| steps > 0)?),
+        })?;
+        chain.push(locker);
+        Some(chain)
     }
 
     pub fn leave(&mut self, locker: LockerId, waiting: &mut Waiting) {

@@ -30,3 +30,4 @@ mod tally;
 mod transaction;
 mod transactions;
 mod waiting;
+mod windows;

@@ -148,6 +148,7 @@ impl Outlook<'_> {
         match *transaction.state() {
             State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_)) => true,
             State::Waiting(Blocker::CatalogFence(..)) => true,
+            _ if transaction.window.is_some() => true,
             State::Waiting(Blocker::Capacity | Blocker::Staging(_) | Blocker::Ballot | Blocker::Adoption) => true,
             State::Waiting(Blocker::Mark(site) | Blocker::Lift(site, _)) => self.contacts.is_too_slow(site),
             State::Waiting(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| self.contacts.is_too_slow(peer)),

@@ -5,7 +5,8 @@
 //! that did not ask for one never look here.
 //!
 //! A locker joins all its rows' queues at once, so lockers that ask once cannot deadlock. One that asks again may close a
-//! circle. It then goes to the back of every queue, as it does when its place expires.
+//! circle, and so may one that moves up. One of the circle then goes to the back of every queue, as it does when its place expires.
+//! That is one which has been shown no row yet, if there is any, so blocks that lock their rows in one order never lose them.
 //!
 //! A locker that read its rows a round trip before its COMMIT would nearly always lose to other sites. So it gets its place
 //! only when it could commit, and a [lease](super::leases) with it. While it waits for a turn of the late clock, those
@@ -36,8 +37,6 @@ const ROWS_MAX: usize = 64;
 const CIRCLE_LENGTH_MAX: usize = 4;
 /// Deferring a row costs one more request, which pays if this many others are in line for it.
 const CROWDED_FROM: usize = 2;
-/// A row that has this many left at the end of a turn cannot do with less time.
-const BACKLOG_FROM: usize = 24;
 /// Enough for one to be ready whenever the row comes free. More would only keep the clock standing while they wait.
 const APPROACHING_MAX: usize = 4;
 
@@ -65,6 +64,7 @@ impl RowQueues {
     pub fn receive(&mut self, now: Moment, transaction: &mut Transaction) {
         let LeaseTuning { queue_max, place_max, .. } = self.context.tuning.leases;
         let wait_max = self.context.tuning.timeouts.wait_max;
+        transaction.window.iter_mut().for_each(|window| self.keep_queueable(&mut window.rows));
         match transaction.queueing {
             Some(Queueing::Join(..)) => {
                 self.add_rows(transaction, &[]);
@@ -102,15 +102,26 @@ impl RowQueues {
         is_first.then_some(keys)
     }
 
+    /// Gives `locker` a place `until` then, and says whether nobody is ahead of it. If not, it must leave.
+    pub fn take_if_free(&mut self, locker: LockerId, keys: &[Bytes], until: Moment, waiting: &mut Waiting) -> bool {
+        self.holders.enqueue(locker, keys, true, waiting) && self.holders.grant(locker, until, true)
+    }
+
     /// If the transaction is a request to queue for rows, and others are ahead of it: what it must wait for.
-    pub fn join(&mut self, now: Moment, it: &mut Transaction, waiting: &mut Waiting) -> Option<Blocker> {
+    pub fn join(
+        &mut self,
+        now: Moment,
+        it: &mut Transaction,
+        has_pass: bool,
+        waiting: &mut Waiting,
+    ) -> Option<Blocker> {
         let (locker, keys) = it.joining()?;
         let keys: Vec<_> = keys.iter().filter(|key| !it.uses.blind.contains(key)).cloned().collect();
         if !self.has_place(locker) {
             it.deferred = self.worth_deferring(&keys, &it.uses);
         }
         let is_through = match it.deferred.is_empty() {
-            true => self.enqueue(locker, &keys, waiting),
+            true => self.enqueue(locker, &keys, has_pass, waiting),
             false => self.approaches.enqueue(locker, &it.deferred, false, waiting),
         };
         if !is_through {
@@ -133,8 +144,8 @@ impl RowQueues {
         it.joining().is_some_and(|(_, keys)| keys.iter().any(|key| self.approaches.length(key) > 0))
     }
 
-    pub fn has_backlog(&self, it: &Transaction) -> bool {
-        it.joining().is_some_and(|(_, keys)| keys.iter().any(|key| self.length(key) >= BACKLOG_FROM))
+    pub fn rows_of(&self, locker: LockerId) -> &[Bytes] {
+        self.holders.place(locker).map_or(&[], |place| &place.keys)
     }
 
     /// The COMMIT of `locker` must wait for a turn. If it is a retry, it has outlasted its lease and will most likely lose
@@ -145,11 +156,11 @@ impl RowQueues {
         }
     }
 
-    /// The block that `join` speaks for keeps its place for a while. Returns false if it has lost it meanwhile.
-    pub fn grant(&mut self, now: Moment, locker: LockerId, join: &Transaction) -> bool {
-        let until = self.end_of_place(now);
+    /// The block that `join` speaks for keeps its place for a while, or `until` then if it has a pass. Returns false if it has lost it meanwhile.
+    pub fn grant(&mut self, now: Moment, locker: LockerId, join: &Transaction, until: Option<Moment>) -> bool {
+        let (is_retry, until) = (join.is_retry || until.is_some(), until.unwrap_or(self.end_of_place(now)));
         let lines = if join.deferred.is_empty() { &mut self.holders } else { &mut self.approaches };
-        lines.grant(locker, until, join.is_retry)
+        lines.grant(locker, until, is_retry)
     }
 
     /// One that will be first for a row once `locker` has left.
@@ -197,17 +208,20 @@ impl RowQueues {
     }
 
     /// Says whether `locker` is first for all its rows.
-    fn enqueue(&mut self, locker: LockerId, keys: &[Bytes], waiting: &mut Waiting) -> bool {
-        // The clock is standing for one that has approached its rows.
-        let is_hasty = self.approaches.place(locker).is_some();
-        if self.holders.enqueue(locker, keys, is_hasty, waiting) {
-            return true;
+    fn enqueue(&mut self, locker: LockerId, keys: &[Bytes], has_pass: bool, waiting: &mut Waiting) -> bool {
+        // The clock is standing for one that has a pass, or has approached its rows.
+        let is_hasty = has_pass || self.approaches.place(locker).is_some();
+        while !self.holders.enqueue(locker, keys, is_hasty, waiting) {
+            let Some(circle) = self.holders.chain_to(locker, locker, CIRCLE_LENGTH_MAX) else { return false };
+            let has_no_rows = |&it: &LockerId| self.holders.place(it).is_some_and(|place| !place.is_given());
+            let loser = circle.into_iter().find(has_no_rows).unwrap_or(locker);
+            self.holders.leave(loser, waiting);
+            if loser == locker {
+                return self.holders.enqueue(locker, keys, is_hasty, waiting);
+            }
+            waiting.wake(Blocker::RowQueue(loser));
         }
-        let has_rows = self.holders.place(locker).is_some_and(|place| place.is_given());
-        has_rows && self.holders.waits_for(locker, locker, CIRCLE_LENGTH_MAX) && {
-            self.holders.leave(locker, waiting);
-            self.holders.enqueue(locker, keys, is_hasty, waiting)
-        }
+        true
     }
 
     fn keep_queueable(&self, keys: &mut Vec<Bytes>) {

@@ -15,6 +15,7 @@ mod refusing;
 mod replan;
 mod staging;
 mod waits;
+mod windows;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,7 @@ use super::tally::Tally;
 use super::transaction::Transaction;
 use super::transactions::{Order, Transactions};
 use super::waiting::{Blocker, TransactionId};
+use super::windows::Windows;
 use crate::context::Context;
 use crate::leader::control::schema::demand::Demand;
 use crate::leader::time::chooser::sampler::Sampler;
@@ -56,6 +58,7 @@ pub(in crate::leader) struct Scheduler {
     late: LateLane,
     row_queues: RowQueues,
     leases: Leases,
+    windows: Windows,
     pub sampler: Sampler,
     tally: Tally,
     spreading: Spreading,
@@ -81,6 +84,7 @@ impl Scheduler {
             schema_queue: SchemaQueue::new(context.clone(), schema),
             row_queues: RowQueues::new(context.clone()),
             leases: Leases::new(context.clone()),
+            windows: Windows::new(context.clone()),
             sweep_at: Moment(0),
             context,
         }
@@ -147,16 +151,22 @@ impl Scheduler {
             || env.is_thread_busy
             || self.admission.is_busy(open)
             || self.context.tuning.limits.always_prefetches;
-        let clock = env.pending.frontier.present().tick;
+        let (clock, is_under_way) = (env.pending.frontier.present().tick, request.is_under_way);
         let mut transaction = Transaction::new((env.now, clock), origin, forwarded, is_prefetched);
         self.row_queues.receive(env.now, &mut transaction);
+        self.windows.receive(&transaction);
         match transaction.queueing {
             Some(Queueing::Join(locker, _)) if self.leases.has_deferred(locker) => {
                 self.leases.resume(locker, &mut transaction)
             }
             // A locker that goes back to a queue must hold no fence while it waits there.
             Some(Queueing::Join(locker, _)) => self.end_lease(locker, env.pending),
-            Some(Queueing::Leave(locker)) => self.leases.hand_over(env.now, locker, &mut transaction),
+            Some(Queueing::Leave(locker)) => {
+                self.leases.hand_over(env.now, locker, &mut transaction);
+                if is_under_way {
+                    self.windows.note_commit(env.now, locker);
+                }
+            }
             None => {}
         }
         let program = is_prefetched.then(|| transaction.program.clone());
@@ -179,7 +189,8 @@ impl Scheduler {
     /// If a node has given rows to a block without asking, others must queue behind it, and writers give way for a moment.
     pub fn note_row_request(&mut self, env: &mut Environment, RowRequest { locker, keys, is_granted }: RowRequest) {
         if is_granted && let Some(rows) = self.row_queues.adopt(env.now, locker, keys, &mut self.transactions.waiting) {
-            self.leases.protect(env.now, &env.pending.frontier, locker, rows);
+            let until = env.now + self.context.tuning.leases.lease_max;
+            self.leases.protect(env.now, &env.pending.frontier, locker, rows, until);
         }
     }
 

@@ -24,7 +24,14 @@ struct Second {
 
 impl Tally {
     /// Counts a transaction that has committed at `site`, and returns the other sites that it waited for.
-    pub fn count(&mut self, now: Moment, site: SiteId, has_late_lane: bool, it: &mut Transaction) -> Vec<SiteId> {
+    pub fn count(
+        &mut self,
+        now: Moment,
+        site: SiteId,
+        has_late_lane: bool,
+        is_in_window: bool,
+        it: &mut Transaction,
+    ) -> Vec<SiteId> {
         let mut waited_for = std::mem::take(&mut it.waited_for);
         if it.lane == Lane::Early {
             waited_for.extend(&it.peers);
@@ -33,6 +40,15 @@ impl Tally {
         waited_for.sort();
         waited_for.dedup();
         let counts = &mut self.counts;
+        if it.window.is_some() {
+            counts.windows_given += 1;
+            return waited_for;
+        }
+        // A block that only read gives its pass up with a request that has no effect.
+        if is_in_window && waited_for.is_empty() {
+            return waited_for;
+        }
+        counts.window_commits += u64::from(is_in_window);
         let local_before = counts.local_commits;
         counts.turns_taken += u64::from(it.turn.is_some());
         *match it.lane {
@@ -44,6 +60,10 @@ impl Tally {
         let is_local = counts.local_commits > local_before;
         self.note_recent(now, is_local);
         waited_for
+    }
+
+    pub fn note_missed_windows(&mut self, count: u64) {
+        self.counts.windows_missed += count;
     }
 
     /// The counts alone. The caller knows how the lanes stand.

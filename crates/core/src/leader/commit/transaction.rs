@@ -22,10 +22,11 @@ use super::early::fences::Claim;
 use super::last_run::LastRun;
 use super::late::fences::LateClaim;
 use super::waiting::Blocker;
+use super::windows::WindowWanted;
 use crate::leader::intents::IntentClaim;
 use crate::run::Ran;
 use crate::site::Limit;
-use crate::{LockerId, Queueing, Reliance, RowUses, Sender};
+use crate::{CopiesRead, LockerId, Queueing, Reliance, RowUses, Sender};
 
 const LAST_TRIES_AWAITED_MAX: u8 = 3;
 
@@ -55,6 +56,9 @@ pub(in crate::leader) struct Transaction {
     pub is_retry: bool,
     pub awaits_standby: bool,
     pub reliance: Option<Box<Reliance>>,
+    pub window: Option<Box<WindowWanted>>,
+    /// See [`crate::Request::confirmed`].
+    pub confirmed: Option<Box<CopiesRead>>,
     /// Its client allows no lag, so it must also see the answered writes that nobody waits for.
     pub wants_present: bool,
     /// See [`crate::Request::lease`].
@@ -131,6 +135,8 @@ impl Transaction {
             is_retry: request.is_retry,
             awaits_standby: request.awaits_standby,
             reliance: request.reliance,
+            window: request.window.map(|window| Box::new(WindowWanted::new(*window))),
+            confirmed: request.confirmed,
             wants_present: request.freshness.wants_present(),
             lease: request.lease.unwrap_or_default(),
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),

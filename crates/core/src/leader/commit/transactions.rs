@@ -80,8 +80,8 @@ impl Transactions {
     pub fn note_prefetched(&mut self, id: TransactionId, ahead: Box<RunAhead>) {
         let Some(transaction) = self.open.get_mut(&id) else { return };
         transaction.enter(State::Queued);
-        // A request to queue reads its rows too, and only the leader's thread knows of those.
-        if transaction.joining().is_none() {
+        // A request to queue, or for a window, reads more than its program does, and only the leader's thread knows of those.
+        if transaction.joining().is_none() && transaction.window.is_none() {
             transaction.last_run = LastRun::of_run_ahead(ahead);
         }
         self.queued.push_back(id);

@@ -42,6 +42,8 @@ pub(in crate::leader) enum Blocker {
     Lease(LockerId),
     /// The same, so that it can write a row which the lease protects.
     LeasedRow(LockerId),
+    /// Room in an open window, or else the next step of the late clock.
+    Pass,
     /// A thread, memory, or the site to itself, for a long run.
     Capacity,
     /// The end of a long transaction's hold on a key that it would write.

@@ -71,7 +71,8 @@ impl Confirming {
         let (reads, may_read_more) = (self.1.reads.clone(), self.1.may_read_more.then_some(true));
         let reliance = Some(Box::new(Reliance { reads, locker, may_read_more }));
         let (is_under_way, freshness) = (self.0.transaction.has_answered(), self.1.freshness);
-        Request { is_under_way, reliance, freshness, ..request_for(&Program::empty()) }
+        let confirmed = self.0.transaction.confirmed_by_window();
+        Request { is_under_way, reliance, freshness, confirmed, ..request_for(&Program::empty()) }
     }
 
     pub fn resume(mut self, submission: Submission) -> State {

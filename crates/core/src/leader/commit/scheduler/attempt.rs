@@ -65,6 +65,9 @@ impl Scheduler {
         if let Some(blocker) = self.wait_in_queue(env, it, at.tick) {
             return Ok(Decision::Wait(blocker));
         }
+        if let Some(decision) = self.known_window_wait(env, it) {
+            return Ok(decision);
+        }
         // Looking at what the last run needed is much cheaper than another run.
         let limit = it.last_run.reads.row_limit(&self.context, &env.pending.frontier, at);
         if let Some(limit) = limit.filter(|limit| limit.is_prepared()) {
@@ -118,14 +121,14 @@ impl Scheduler {
     ) -> Option<Blocker> {
         let (locker, _) = it.joining().filter(|_| !it.must_find_rows)?;
         let waiting = &mut self.transactions.waiting;
-        let Some(blocker) = self.row_queues.join(env.now, it, waiting) else {
-            let is_overdue = it.lane == Lane::Late
-                && self.late.turns.is_overdue(env.time, clock)
-                && !self.row_queues.has_backlog(it);
-            let tuning = &self.context.tuning.leases;
-            let hold_max = if is_overdue { tuning.overdue_hold_max } else { tuning.lease_hold_max };
-            let is_too_late =
-                self.leases.has_held_for(hold_max, env.now, it.lane, clock) && !self.leases.has_deferred(locker);
+        let has_pass = self.windows.has_pass(locker);
+        let Some(blocker) = self.row_queues.join(env.now, it, has_pass, waiting) else {
+            let must_move =
+                it.lane == Lane::Late && self.leases.is_overdue(clock) || self.leases.must_rest(env.now, it);
+            let hold_max = self.context.tuning.leases.lease_hold_max;
+            let is_too_late = (must_move || self.leases.has_held_for(hold_max, env.now, it.lane, clock))
+                && !self.leases.has_deferred(locker)
+                && !has_pass;
             if !is_too_late && it.lane == Lane::Late {
                 self.late.fences.take_over(locker, &mut it.late_claim);
             }

@@ -18,7 +18,8 @@ impl Scheduler {
             late.note_fence(env.time);
         }
         let before = env.pending.frontier.clock(Lane::Late);
-        let is_held = |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step);
+        let (next_stop, has_passes) = (late.next_stop(before), self.windows.has_passes());
+        let is_held = |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step, next_stop, has_passes);
         let Some(event) = late.advance(env.now, env.time, &env.pending.frontier, &self.late.turns, wanted, is_held)
         else {
             return false;
@@ -26,6 +27,9 @@ impl Scheduler {
         env.pending.record(event);
         let clock = env.pending.frontier.clock(Lane::Late);
         self.transactions.waiting.wake_late_clock(clock);
+        if clock > before {
+            self.tally.note_missed_windows(self.windows.close(env.now, &mut self.transactions.waiting));
+        }
         // Other sites are waiting at their stops to hear that this one has got to its own.
         if late.phases.last_stop(clock) > before {
             env.pending.hurry();
@@ -99,6 +103,9 @@ impl Scheduler {
         let join = env.clocks.join_lanes(env.now, env.time, &env.pending.frontier, env.contacts);
         if has_new_terms || join.is_some() {
             self.transactions.waiting.wake_all();
+        }
+        if join.is_some() {
+            self.windows.close(env.now, &mut self.transactions.waiting);
         }
         join.into_iter().for_each(|event| env.pending.record(event));
     }

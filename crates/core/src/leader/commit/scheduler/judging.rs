@@ -74,6 +74,7 @@ impl Scheduler {
             {
                 Decision::Wait(blocker)
             }
+            Ok(_) if let Some(blocker) = self.window_blocker(env, it) => Decision::Wait(blocker),
             // A run that has had the site to itself would be lost if it waited, so it has waited before, unless it has a lease.
             Ok(_)
                 if (ran.memo.is_some() || self.execution.long.is_prepared(id) || self.leases.covers_retry(it))
@@ -179,7 +180,8 @@ impl Scheduler {
         }
         // A block whose answers no longer hold is about to be told so, and its rows would be wasted on it.
         let joined = it.joining().map(|(locker, _)| locker).filter(|_| !has_lost);
-        let grant = joined.and_then(|locker| self.give_rows(env, locker, it, ran.reads));
+        let grant =
+            joined.and_then(|locker| self.give_rows(env, locker, it, ran.reads)).or_else(|| self.give_pass(env, it));
         if let Some(next) = it.locker().and_then(|locker| self.row_queues.next_after(locker)) {
             self.late.fences.hand_on(env.now, &mut it.late_claim, next);
         }
@@ -190,7 +192,7 @@ impl Scheduler {
         if let Some(late) = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early) {
             late.note_early_commit(position.tick);
         }
-        let waited_for = self.tally.count(env.now, self.context.site, env.clocks.late.is_some(), it);
+        let waited_for = self.count_commit(env, it);
         let finished = Finished {
             answer,
             position,
@@ -221,8 +223,9 @@ impl Scheduler {
     ) -> Option<Box<RowGrant>> {
         // An early answer waits for the present, and a lease would be over before its client had heard of it.
         let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
-        if self.row_queues.grant(env.now, locker, it) && is_at_present {
-            self.leases.grant(env, it, reads);
+        let until = self.windows.note_rows_given(env.now, locker);
+        if self.row_queues.grant(env.now, locker, it, until) && is_at_present {
+            self.leases.grant(env, it, reads, until);
         }
         it.queueing = None;
         // In the early lane, other sites may be waiting for this entry.

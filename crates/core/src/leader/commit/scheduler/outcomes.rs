@@ -19,6 +19,9 @@ impl Scheduler {
         let has_missed_chance = decision.may_need_clock();
         let awaits_lease = matches!(decision, Decision::Wait(Blocker::Lease(_)));
         let is_in_line = awaits_lease || matches!(decision, Decision::Wait(Blocker::RowQueue(_)));
+        if has_missed_chance && !is_in_line && !matches!(decision, Decision::Wait(Blocker::LeasedRow(_))) {
+            taken.transaction.locker().inspect(|&locker| self.windows.end_pass(locker, &mut self.transactions.waiting));
+        }
         if has_missed_chance {
             self.execution.long.release_keys(env.now, taken.id);
         }
@@ -40,10 +43,11 @@ impl Scheduler {
             self.early.turns.leave(&mut taken.transaction.early_turn);
         }
         match taken.transaction.queueing {
-            Some(Queueing::Join(locker, _)) if has_missed_chance && !is_in_line => {
+            Some(Queueing::Join(locker, ref rows)) if has_missed_chance && !is_in_line => {
                 self.end_lease(locker, env.pending);
                 // Those that approach its rows hold the clock that it waits for.
-                if taken.transaction.turn.is_some() || self.row_queues.is_approached(&taken.transaction) {
+                let is_in_way = self.row_queues.is_approached(&taken.transaction) || self.windows.is_after(rows);
+                if taken.transaction.turn.is_some() || is_in_way {
                     self.row_queues.step_aside(locker, &mut self.transactions.waiting);
                 }
             }
@@ -55,7 +59,9 @@ impl Scheduler {
             Some(Queueing::Leave(locker)) if has_missed_chance => {
                 tracing::debug!(?locker, ?state, "a COMMIT must wait");
                 self.end_lease(locker, env.pending);
-                if taken.transaction.turn.is_some() {
+                if self.windows.is_after(self.row_queues.rows_of(locker)) {
+                    self.row_queues.leave(locker, &mut self.transactions.waiting);
+                } else if taken.transaction.turn.is_some() {
                     self.row_queues.note_missed_lease(locker, &mut self.transactions.waiting);
                 }
             }
@@ -85,7 +91,9 @@ impl Scheduler {
         if let Some(locker) = transaction.locker() {
             self.end_lease(locker, pending);
             self.row_queues.leave(locker, &mut self.transactions.waiting);
+            self.windows.end_pass(locker, &mut self.transactions.waiting);
         }
+        self.windows.forget(&transaction);
         let waiting = &mut self.transactions.waiting;
         self.early.fences.release(&mut transaction.claim, pending, waiting);
         self.late.fences.release(&mut transaction.late_claim, pending, waiting);

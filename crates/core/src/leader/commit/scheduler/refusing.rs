@@ -61,6 +61,7 @@ impl Scheduler {
             outlook
                 .hopeless(it)
                 .or_else(|| outlook.overdue(it))
+                .or_else(|| this.windows.crowds_out(outlook.now, it).then_some(Refusal::Overloaded))
                 .or_else(|| has_queued_too_long().then_some(Refusal::TimedOut))
         });
         self.execution.long.note_time(env.now);

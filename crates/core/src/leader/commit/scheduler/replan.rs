@@ -38,6 +38,7 @@ impl Scheduler {
         for mut transaction in open {
             transaction.start_again();
             self.row_queues.add_rows(&mut transaction, &[]);
+            self.windows.receive(&transaction);
             self.transactions.add(transaction);
         }
     }

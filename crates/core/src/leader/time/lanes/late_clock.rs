@@ -13,7 +13,7 @@ use tidemark_wire::event::Event;
 use tidemark_wire::promises::FenceKind;
 
 use super::pace::Pace;
-use super::phases::Phases;
+use super::phases::{Order, Phases};
 use super::turns::Turns;
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
@@ -146,6 +146,15 @@ impl LateClock {
             now,
             ahead.map(|tick| self.phases.time_to_reach(tick) + drag).fold(self.phases.time_to_reach(step), Tick::min),
         )
+    }
+
+    pub fn next_stop(&self, clock: Tick) -> Tick {
+        self.phases.stop_for(clock.next(), Order::Either, 1)
+    }
+
+    /// How long it is until a clock at `clock` could be there.
+    pub fn time_to_next_stop(&self, clock: Tick) -> Duration {
+        self.next_stop(clock).since(self.target.max(clock))
     }
 
     /// The start and the end of the step that `tick` is in, at the present pace.

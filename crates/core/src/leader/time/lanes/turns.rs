@@ -102,11 +102,6 @@ impl Turns {
         self.due.contains_key(&clock)
     }
 
-    /// Whether a clock that stays at `clock` has used up its phase, and the slack that the next one has.
-    pub fn is_overdue(&self, time: Tick, clock: Tick) -> bool {
-        time.since(clock) > self.phases.length() + self.context.tuning.clocks.late_slack
-    }
-
     /// [`Tick::MAX`] if there is none.
     pub fn first_due_after(&self, clock: Tick) -> Tick {
         self.due.range(clock.next()..).next().map_or(Tick::MAX, |(&stop, _)| stop)

@@ -1,0 +1,127 @@
+//! Has a block wait for its window before it is shown anything, if [blocks like it](crate::habits) go on to read other sites' late
+//! rows exactly. It then runs again, at the stop at which it will commit. `core/src/leader/commit/windows.rs` has the leader's part.
+//!
+//! The leader confirms those reads as it would a write's, so the block's COMMIT need not ask their writers again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Moment, Position};
+use tidemark_core::{CopiesRead, LockerId, Outcome, Refusal, Reliance, Request, View, Window};
+use tidemark_executor::{End, Program};
+
+use super::{Execution, FinishedRun, Running, State};
+use crate::habits::{KeysRead, Lesson};
+use crate::transaction::{Ending, LEASED_CLIENT_TIME_MAX, Transaction};
+use crate::{Submission, errors, request_for};
+
+/// A row that has changed within this time would often change again while a COMMIT waited.
+const BUSY_WITHIN: Duration = Duration::from_millis(250);
+
+pub struct AwaitingWindow {
+    execution: Execution,
+    run: FinishedRun,
+    copies: CopiesRead,
+    rows: Vec<Bytes>,
+}
+
+/// The window that a block has been given.
+pub(in crate::transaction) struct Pass {
+    pub position: Position,
+    /// The reads for which that position is recent enough.
+    pub confirmed: CopiesRead,
+}
+
+impl Execution {
+    /// After a run on this node: waits for a window, if this is the call for that, and else goes on.
+    pub(super) fn await_window(mut self, run: FinishedRun) -> State {
+        let transaction = &mut *self.transaction;
+        let is_due = self.ending == Ending::StayOpen
+            && matches!(run.report.end, End::Done)
+            && self.rights.may_write()
+            && !transaction.is_read_only()
+            && !transaction.demands.read.freshness.wants_present();
+        let calls = transaction.program.calls.len();
+        let habit = transaction.habit.take_if(|habit| calls >= habit.calls).filter(|_| is_due);
+        // It must not keep others from rows that it has while it waits.
+        let Some((habit, interactive)) =
+            habit.zip(transaction.interactive.as_ref().filter(|it| it.queued_rows.is_empty()))
+        else {
+            return self.queue_for_rows(run);
+        };
+        let mut keys = KeysRead(interactive.keys_read());
+        let has_all = keys.0.len() == transaction.answered;
+        keys.0.extend(run.report.answers.iter().map(|it| it.notes.reads.iter().map(|read| &read.key).collect()));
+        match habit.copies(&keys).filter(|_| has_all) {
+            Some(copies) => {
+                let rows = habit.rows(&keys);
+                State::AwaitingWindow(Box::new(AwaitingWindow { execution: self, run, copies, rows }))
+            }
+            None => self.queue_for_rows(run),
+        }
+    }
+}
+
+impl AwaitingWindow {
+    /// False if the lanes have changed since the habit was learnt, or a partner is behind. The block may never read its rows.
+    pub fn is_worth_it(&self, view: &View, now: Moment) -> bool {
+        let awaited = || self.copies.iter().filter(|&(fragment, summary)| view.needs_turn(fragment, summary));
+        awaited().next().is_some() && awaited().all(|(fragment, _)| view.keeps_up_with(now, fragment))
+    }
+
+    pub fn request(&self, locker: LockerId) -> Request {
+        Request {
+            reliance: Some(Box::new(Reliance { reads: self.copies.clone(), locker: None, may_read_more: None })),
+            window: Some(Box::new(Window { locker, rows: self.rows.clone() })),
+            freshness: self.execution.transaction.demands.read.freshness,
+            is_under_way: self.execution.transaction.has_answered(),
+            ..request_for(&Program::empty())
+        }
+    }
+
+    /// It goes on with the answers that it has, and its COMMIT will wait.
+    pub fn resume_without_window(self) -> State {
+        self.execution.queue_for_rows(self.run)
+    }
+
+    pub fn resume(mut self, submission: Submission, now: Moment) -> State {
+        let finished = match submission.outcome {
+            _ if submission.was_cancelled => return State::failed(errors::cancelled()),
+            Outcome::Finished(finished) => finished,
+            Outcome::Refused(refusal @ Refusal::Overloaded) => return State::refused(refusal),
+            Outcome::Refused(_) | Outcome::Unknown => return self.resume_without_window(),
+        };
+        let transaction = &mut *self.execution.transaction;
+        transaction.restart_after_wait(finished.position, now);
+        transaction.pass = Some(Box::new(Pass { position: finished.position, confirmed: self.copies }));
+        if let Some((interactive, grant)) = transaction.interactive.as_mut().zip(finished.grant) {
+            (interactive.answered_rows, interactive.queued_rows) = (self.rows.len(), self.rows);
+            interactive.note_grant(Some(*grant));
+        }
+        State::Running(Running(self.execution))
+    }
+}
+
+impl Transaction {
+    /// For its requests to the leader. See [`Request::confirmed`].
+    pub(super) fn confirmed_by_window(&self) -> Option<Box<CopiesRead>> {
+        self.pass.as_ref().map(|pass| Box::new(pass.confirmed.clone()))
+    }
+
+    /// What later blocks can learn from this one, which is about to commit. `None` if no window would suit it.
+    pub fn lesson(&self, view: &View) -> Option<Lesson<'_>> {
+        let interactive = self.interactive.as_ref().filter(|_| self.client_time <= LEASED_CLIENT_TIME_MAX)?;
+        let copies = interactive.copies_read().iter();
+        let copies = Vec::from_iter(copies.filter(|&(fragment, summary)| view.needs_turn(fragment, summary)));
+        // An early row needs a fence, which starts only after several windows.
+        let is_suited = !copies.is_empty()
+            && (self.has_written() || self.possible_writes().any(|statement| statement.is_write()))
+            && interactive.written_rows().all(|key| view.writes_late(Fragment::of(key)));
+        is_suited.then(|| Lesson {
+            keys: KeysRead(interactive.keys_read()),
+            copies,
+            rows: interactive.shown_rows_to_write().collect(),
+            has_busy_rows: interactive.has_shown_row_written_within(BUSY_WITHIN),
+        })
+    }
+}
