@@ -76,6 +76,22 @@ pub fn append_after<E>(
     prepared
 }
 
+/// For bytes that are needed only for a moment. Those of a small value take no allocation.
+pub fn with_encoded<T>(value: &impl Encodable, take: impl FnOnce(&[u8]) -> T) -> T {
+    let mut scratch = SCRATCH.take();
+    let length = measure(value, &mut scratch);
+    let taken = match scratch.get(..length) {
+        Some(encoded) => take(encoded),
+        None => {
+            let mut bytes = Vec::with_capacity(length);
+            append(value, &mut bytes);
+            take(&bytes)
+        }
+    };
+    SCRATCH.set(scratch);
+    taken
+}
+
 pub fn append(value: &impl Encodable, bytes: &mut Vec<u8>) {
     Encoder::new(bytes).encode(value).expect("writing to memory does not fail");
 }

@@ -119,6 +119,9 @@ pub struct Call {
     /// schema the same bytes are other values. This too is only for the session.
     #[cbor(skip)]
     pub sent: Option<Digest>,
+    /// Its statement's [`tidemark_sql::outline::id`], if that is known. This is only for the statistics.
+    #[cbor(skip)]
+    pub outline: Option<i64>,
 }
 
 /// How a call stands to the savepoints before it.
@@ -462,6 +465,7 @@ impl Call {
             statement_of: None,
             is_lookup: false,
             sent: None,
+            outline: None,
         }
     }
 
@@ -547,7 +551,7 @@ pub fn footprint(rows: &[Vec<Value>]) -> usize {
 }
 
 pub(crate) fn digest(value: &impl Encodable) -> Digest {
-    let digest = ring::digest::digest(&ring::digest::SHA256, &encode(value));
+    let digest = encoding::with_encoded(value, |bytes| ring::digest::digest(&ring::digest::SHA256, bytes));
     Digest::from(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
 }
 

@@ -9,7 +9,7 @@ use tidemark_sql::{
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
 use super::guard::{Guard, Notes};
-use super::{Answer, Call, End, Input, Program, Report, error_digest, rights};
+use super::{Answer, Call, End, Input, Program, Report, Statement, error_digest, rights};
 use crate::panics::catch_panic;
 use crate::{CopyReader, errors};
 
@@ -187,12 +187,16 @@ impl Run<'_> {
         let (rows_max, call_number) = (call.rows_max, index as u64);
         let caller = Caller { rows_max, call_number, draws: Some(draws), level: Some(self.rights.level), ..caller };
         // The node that read the values may have had an older schema. A statement that does not compile fails below.
-        if let Some(declared) = &call.statement.declared
-            && let Ok(description) = Error::apart(self.engine.describe(&call.statement.text, declared, access))?
-            && !call.statement.fits_parameters(&description.parameters)
-        {
+        let Statement { text, parameters, declared, .. } = &*call.statement;
+        let fits = |inferred: &[Type]| call.statement.fits_parameters(inferred);
+        let (plan, is_fit) = match declared {
+            Some(declared) => self.engine.check_inferred(text, parameters, declared, fits, access)?,
+            None => (None, true),
+        };
+        if !is_fit {
             return Err(errors::parameter_types_changed().into());
         }
+        let caller = Caller { plan, ..caller };
         let tidemark_sql::Answer { description, rows, spool, tag, notices, won, unvalidated, shown } =
             self.execute(call, caller, context, access)?;
         let last_values = draws.end_statement(access).map(Box::new);

@@ -1,6 +1,7 @@
 //! A client's connection once it has logged in: the sockets, clocks and threads behind its session.
 
 use std::collections::BTreeSet;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -14,7 +15,7 @@ use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Sleep, sleep, timeout};
 
 use crate::ledger::Ledger;
 use crate::protocol::{Frame, Hangup, Socket, reply, tag};
@@ -42,6 +43,8 @@ struct Connection {
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
     ledger: Ledger,
+    /// Ends a wait inside a transaction. Moving a timer on costs far less than making one for each statement.
+    idle_timer: Option<Pin<Box<Sleep>>>,
 }
 
 /// Runs the client's session, and closes the connection when that ends.
@@ -59,6 +62,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
         is_confined: login.is_confined,
         resumed: Instant::now(),
         ledger: Ledger::default(),
+        idle_timer: None,
     };
     let mut session = Session::new(connection, shared, login);
     let (hangup, unsent) = session.run().await;
@@ -152,12 +156,17 @@ impl Host for Connection {
                 Box::pin(sleep(CLOSING_GRACE)).await;
             }
         };
+        let idle_timer = idle_max.map(|idle_max| {
+            let timer = self.idle_timer.get_or_insert_with(|| Box::pin(sleep(idle_max)));
+            timer.as_mut().reset((Instant::now() + idle_max).into());
+            timer
+        });
         let received = tokio::select! {
             // A request that has come is under way, as far as its client knows.
             biased;
             filled = self.socket.fill() => filled.map(|()| true),
             () = closing => Err(farewell()),
-            () = async { sleep(idle_max.unwrap_or_default()).await }, if idle_max.is_some() => Ok(false),
+            () = async { idle_timer.expect("there is a limit").await }, if idle_max.is_some() => Ok(false),
         };
         self.resumed = Instant::now();
         received

@@ -3,7 +3,7 @@
 //! A statement is audited when it is answered, with what is then known of its transaction. If that is still open, a later line
 //! says how it ended. So nothing piles up here, however long a transaction is.
 
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock};
 
 use tidemark_base::{LoggedKinds, Position, Settings as ClusterSettings};
 use tidemark_executor::{Answer, Call, Input, SqlExecutor, Statement, is_large_write};
@@ -21,21 +21,19 @@ const LARGE_WRITE: &str = "a large write";
 const IDLE_CAPACITY_MAX: usize = 4;
 
 /// Stands for a run with no statement of its own.
-static COMMIT: LazyLock<Arc<Statement>> = LazyLock::new(|| Statement::plain("COMMIT"));
+static COMMIT: LazyLock<Running> = LazyLock::new(|| (Statement::plain("COMMIT"), Some(outline::id("COMMIT"))));
+
+/// A statement, with its outline if that is known.
+type Running = (Arc<Statement>, Option<i64>);
 
 #[derive(Default)]
 pub struct Ledger {
     /// Those of the run under way. None is a call that no client has sent.
-    running: Vec<Option<Arc<Statement>>>,
+    running: Vec<Option<Running>>,
     open: Open,
     /// How the last transaction began, if it was refused.
     refused: Option<i64>,
-    known: KnownIds,
 }
-
-/// The outlines of the last few statements, so that a prepared one's text is not read again.
-#[derive(Default)]
-struct KnownIds([(Weak<Statement>, i64); 4]);
 
 /// The transaction under way.
 #[derive(Default)]
@@ -72,12 +70,13 @@ impl Ledger {
     pub fn begin(&mut self, by: &Registration, calls: &[Call], own: &Settings, cluster: &ClusterSettings) {
         let is_sent = |call: &Call| matches!(call.input, Input::Parameters(_) | Input::Copy(_));
         self.running.clear();
-        self.running.extend(calls.iter().map(|call| is_sent(call).then(|| call.statement.clone())));
+        self.running.extend(calls.iter().map(|call| is_sent(call).then(|| (call.statement.clone(), call.outline))));
         if calls.is_empty() {
             self.running.push(Some(COMMIT.clone()));
         }
         let logged = own.logged_kinds.max(cluster.log_statement);
-        for statement in self.running.iter().flatten().filter(|it| logged > LoggedKinds::None && logged >= kind_of(it))
+        for (statement, _) in
+            self.running.iter().flatten().filter(|it| logged > LoggedKinds::None && logged >= kind_of(&it.0))
         {
             log!(STATEMENT_LOG, by, statement = outline::for_log(&statement.text), "statement");
         }
@@ -101,8 +100,8 @@ impl Ledger {
         };
         let position = position.filter(|_| standing == Standing::Committed);
         for (index, statement) in self.running.drain(..).take(count).enumerate() {
-            let Some(statement) = statement else { continue };
-            let (id, answer) = (self.known.id_of(&statement), answers.get(index));
+            let Some((statement, id)) = statement else { continue };
+            let (id, answer) = (id.unwrap_or_else(|| outline::id(&statement.text)), answers.get(index));
             let fate = failure.filter(|_| index >= failed_from).unwrap_or(Fate::Succeeded);
             let (rows, rows_written) = answer.filter(|_| fate == Fate::Succeeded).map_or((0, 0), rows_of);
             let open = &mut self.open;
@@ -157,17 +156,6 @@ impl Ledger {
             let position = position.map(tracing::field::display);
             log!(AUDIT, by, outcome, position, rows_in_transaction, "the end of an audited transaction");
         }
-    }
-}
-
-impl KnownIds {
-    fn id_of(&mut self, statement: &Arc<Statement>) -> i64 {
-        if let Some(&(_, id)) = self.0.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(statement)) {
-            return id;
-        }
-        self.0.rotate_right(1);
-        self.0[0] = (Arc::downgrade(statement), outline::id(&statement.text));
-        self.0[0].1
     }
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tidemark_core::{SchemaVersion, View};
 use tidemark_executor::Statement;
-use tidemark_sql::{Argument, Rights, request_id_in};
+use tidemark_sql::{Argument, Rights, outline, request_id_in};
 
 /// Idle sessions may keep a shared statement alive to show it, and nothing counts that memory.
 const SHARED_BYTES_MAX: usize = 8 << 10;
@@ -29,6 +29,8 @@ pub struct Known {
     pub statement: Arc<Statement>,
     /// That of its call of `tidemark.request_id()`.
     pub request_id: Option<Argument>,
+    /// See [`outline::id`].
+    pub outline: i64,
     /// Its serial. None is the founder.
     role: Option<u32>,
     found: Mutex<Option<Found>>,
@@ -52,7 +54,8 @@ struct Found {
 impl KnownStatements {
     pub fn share(&self, role: Option<u32>, statement: Arc<Statement>) -> Arc<Known> {
         let new = |statement: Arc<Statement>| {
-            Arc::new(Known { request_id: request_id_in(&statement.text), statement, role, found: Mutex::default() })
+            let (request_id, outline) = (request_id_in(&statement.text), outline::id(&statement.text));
+            Arc::new(Known { request_id, outline, statement, role, found: Mutex::default() })
         };
         if statement.text.len() + statement.results.as_deref().map_or(0, size_of_val) > SHARED_BYTES_MAX {
             return new(statement);

@@ -15,8 +15,7 @@ use crate::replies::Cursor;
 use crate::statements::{Kind, Prepared};
 
 pub struct Portals {
-    /// The unnamed portal has the name "".
-    by_name: FxHashMap<String, Portal>,
+    by_name: ByName,
     /// The names of queries that have been bound since the transaction's last write, and may not have been executed.
     bound_queries: Vec<String>,
     /// The names of those whose later rows could show a [`Change`].
@@ -24,6 +23,13 @@ pub struct Portals {
     /// How many have ever been bound.
     bound: u64,
     count_max: usize,
+}
+
+/// The unnamed portal has the name "". Most clients use no other, so it needs no table.
+#[derive(Default)]
+struct ByName {
+    unnamed: Option<Portal>,
+    named: FxHashMap<String, Portal>,
 }
 
 pub struct Portal {
@@ -63,7 +69,7 @@ pub struct EarlyCall {
 
 impl Portals {
     pub fn new(count_max: usize) -> Self {
-        Self { by_name: FxHashMap::default(), bound_queries: Vec::new(), watched: BTreeSet::new(), bound: 0, count_max }
+        Self { by_name: ByName::default(), bound_queries: Vec::new(), watched: BTreeSet::new(), bound: 0, count_max }
     }
 
     pub fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
@@ -80,10 +86,11 @@ impl Portals {
         (values, sent): (Vec<Value>, Option<Digest>),
         search_path: Option<&str>,
     ) -> Result<()> {
-        if !name.is_empty() && self.by_name.contains_key(&name) {
+        if !name.is_empty() && self.by_name.named.contains_key(&name) {
             return Err(SqlError::new(sqlstate::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
-        if !name.is_empty() && self.by_name.len() >= self.count_max {
+        if !name.is_empty() && self.by_name.named.len() + usize::from(self.by_name.unnamed.is_some()) >= self.count_max
+        {
             return Err(errors::too_many("portals", self.count_max));
         }
         self.watched.remove(&name);
@@ -97,12 +104,28 @@ impl Portals {
         }
         let (progress, search_path) = (PortalProgress::Bound(values), search_path.map(str::to_owned));
         let (number, earlier_calls, precedes_write) = (self.bound, 0, false);
-        self.by_name.insert(
-            name,
-            Portal { prepared, formats, progress, number, search_path, sent, earlier_calls, precedes_write },
-        );
+        let portal = Portal { prepared, formats, progress, number, search_path, sent, earlier_calls, precedes_write };
+        match name.is_empty() {
+            true => self.by_name.unnamed = Some(portal),
+            false => drop(self.by_name.named.insert(name, portal)),
+        }
         self.bound += 1;
         Ok(())
+    }
+
+    /// Whether there is none that a call could bear on, but for an unnamed one that has been executed.
+    pub fn are_done(&self) -> bool {
+        self.by_name.named.is_empty()
+            && self.by_name.unnamed.as_ref().is_none_or(|it| matches!(it.progress, PortalProgress::Done))
+    }
+
+    /// Leaves the unnamed portal as a Bind and an Execute of all its rows would.
+    pub fn bind_and_finish(&mut self, prepared: Arc<Prepared>, formats: Formats) {
+        let (progress, number, (search_path, sent, earlier_calls, precedes_write)) =
+            (PortalProgress::Done, self.bound, Default::default());
+        self.by_name.unnamed =
+            Some(Portal { prepared, formats, progress, number, search_path, sent, earlier_calls, precedes_write });
+        self.bound += 1;
     }
 
     /// For an Execute. It leaves the portal [`PortalProgress::Done`], and returns what it was.
@@ -121,10 +144,6 @@ impl Portals {
             earlier_calls: *earlier_calls,
             precedes_write: *precedes_write,
         })
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.by_name.is_empty()
     }
 
     /// Whether [`Self::start_before_write`] may have anything to do.
@@ -216,22 +235,45 @@ impl Portals {
 
     /// Closes all but the first `count` that were ever bound.
     pub fn close_after(&mut self, count: u64) {
-        self.by_name.retain(|_, portal| portal.number < count);
+        self.by_name.retain(|portal| portal.number < count);
     }
 
     /// Closes those whose calls have failed or never ran.
     pub fn close_unanswered(&mut self) {
-        self.by_name.retain(|_, it| !matches!(&it.progress, PortalProgress::Fetching(rows) if rows.lock().is_none()));
+        self.by_name.retain(|it| !matches!(&it.progress, PortalProgress::Fetching(rows) if rows.lock().is_none()));
     }
 
     pub fn clear(&mut self) {
-        if self.is_empty() && self.bound_queries.is_empty() && self.watched.is_empty() && self.by_name.capacity() < 8 {
-            return;
-        }
-        self.by_name.clear();
-        self.by_name.shrink_to(1);
+        self.by_name = ByName::default();
         self.watched.clear();
         self.bound_queries.clear();
         self.bound_queries.shrink_to(4);
+    }
+}
+
+impl ByName {
+    fn get(&self, name: &str) -> Option<&Portal> {
+        if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) }
+    }
+
+    fn get_mut(&mut self, name: &str) -> Option<&mut Portal> {
+        if name.is_empty() { self.unnamed.as_mut() } else { self.named.get_mut(name) }
+    }
+
+    fn remove(&mut self, name: &str) -> Option<Portal> {
+        if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
+    }
+
+    fn values(&self) -> impl Iterator<Item = &Portal> {
+        self.unnamed.iter().chain(self.named.values())
+    }
+
+    fn values_mut(&mut self) -> impl Iterator<Item = &mut Portal> {
+        self.unnamed.iter_mut().chain(self.named.values_mut())
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&Portal) -> bool) {
+        self.unnamed.take_if(|portal| !is_kept(portal));
+        self.named.retain(|_, portal| is_kept(portal));
     }
 }

@@ -381,7 +381,8 @@ impl Replies {
         memory.force(answers.iter().map(Answer::footprint).sum());
         let between = self.output.split_off(start);
         let (mut answers, mut written) = (answers.into_iter(), 0);
-        for (offset, gap) in std::mem::take(&mut self.gaps) {
+        let mut gaps = std::mem::take(&mut self.gaps);
+        for (offset, gap) in gaps.drain(..) {
             self.output.extend_from_slice(&between[written..offset - start]);
             written = offset - start;
             match gap {
@@ -409,6 +410,8 @@ impl Replies {
             }
         }
         self.output.extend_from_slice(&between[written..]);
+        gaps.shrink_to(1);
+        self.gaps = gaps;
         replaced
     }
 

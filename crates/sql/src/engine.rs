@@ -56,12 +56,17 @@ pub struct Caller<'run> {
     pub may_spool: bool,
     /// If they are set, the statement is planned by these. Otherwise they are set to what it was planned by, if that is anything.
     pub guesses: Option<&'run mut Option<Box<Guesses>>>,
+    /// What [`Engine::check_inferred`] has just found.
+    pub plan: Option<FoundPlan>,
     /// Whether the session's [counters](crate::counters) apply. The answer says what they have shown, if it `may_be_replayed`.
     pub has_counters: bool,
     pub may_be_replayed: bool,
     /// What they showed when the client was answered.
     pub shown: Option<&'run crate::counters::Shown>,
 }
+
+/// A statement's plan, which holds for the run that has found it.
+pub struct FoundPlan(Arc<Plan>);
 
 type OwnedPlanKey = (Box<str>, Box<[Type]>);
 
@@ -105,6 +110,28 @@ impl Engine {
         Ok(self.plan(text, declared, access)?.description.clone())
     }
 
+    /// Whether the types that are now inferred from those `declared` still `fit` a statement that has these `types`. If it does not
+    /// compile, they do. A plan remembers a yes for as long as it holds itself, so this usually finds just the plan that is needed next.
+    pub fn check_inferred(
+        &self,
+        text: &str,
+        types: &[Type],
+        declared: &[Type],
+        fit: impl FnOnce(&[Type]) -> bool,
+        access: &mut dyn Access,
+    ) -> Result<(Option<FoundPlan>, bool), Stop> {
+        let plan = Error::apart(self.cached_plan(text, types, access))?.ok().flatten();
+        if plan.as_ref().is_some_and(|plan| plan.inferred_from.get().is_some_and(|it| **it == *declared)) {
+            return Ok((plan.map(FoundPlan), true));
+        }
+        let Ok(inferring) = Error::apart(self.plan(text, declared, access))? else { return Ok((None, true)) };
+        let is_fit = fit(&inferring.description.parameters);
+        if let Some(plan) = plan.as_ref().filter(|it| is_fit && it.dependencies.all() == inferring.dependencies.all()) {
+            plan.inferred_from.get_or_init(|| declared.into());
+        }
+        Ok((plan.map(FoundPlan), is_fit))
+    }
+
     /// Fails if `grantee` lacks a privilege that the statement needs, or may not call one of the functions that it names.
     pub fn check_privileges(
         &self,
@@ -139,15 +166,14 @@ impl Engine {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
-        let plan = match caller.guesses.take() {
-            Some(Some(guesses)) => self.plan_by(guesses, text, types, access)?,
-            Some(unset) => {
-                let plan = self.plan(text, types, access)?;
-                *unset = (!plan.guesses.0.is_empty()).then(|| Box::new(plan.guesses.clone()));
-                plan
-            }
-            None => self.plan(text, types, access)?,
+        let plan = match (caller.guesses.as_deref(), caller.plan.take()) {
+            (Some(Some(guesses)), _) => self.plan_by(guesses, text, types, access)?,
+            (_, Some(FoundPlan(plan))) => plan,
+            (_, None) => self.plan(text, types, access)?,
         };
+        if let Some(unset @ None) = caller.guesses.take() {
+            *unset = (!plan.guesses.0.is_empty()).then(|| Box::new(plan.guesses.clone()));
+        }
         run::run(&plan, self, [values], caller, context, access)
     }
 
@@ -209,11 +235,13 @@ impl Engine {
         &self.founder
     }
 
+    fn cached_plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Option<Arc<Plan>>> {
+        let Some(plan) = self.plans.get(&PlanKey(text, types)) else { return Ok(None) };
+        Ok((plan.dependencies.hold(access)? && !plan.wear.iter().any(|wear| wear.is_worn_out())).then_some(plan))
+    }
+
     pub(crate) fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
-        if let Some(plan) = self.plans.get(&PlanKey(text, types))
-            && plan.dependencies.hold(access)?
-            && !plan.wear.iter().any(|wear| wear.is_worn_out())
-        {
+        if let Some(plan) = self.cached_plan(text, types, access)? {
             return Ok(plan);
         }
         let plan = self.compile(None, text, types, access)?;
@@ -323,6 +351,7 @@ impl Engine {
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,
             wear: unit.wear,
+            inferred_from: Default::default(),
             bytes,
         })
     }

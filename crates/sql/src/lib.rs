@@ -63,7 +63,7 @@ pub use drawing::{
 };
 pub use dump::requests::{request_keys, request_of_key};
 pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, listed_columns, qualified_name};
-pub use engine::{Caller, Engine};
+pub use engine::{Caller, Engine, FoundPlan};
 pub use error::Error;
 pub use indexing::{ALL_ROWS, unbuilt_indexes};
 #[cfg(debug_assertions)]

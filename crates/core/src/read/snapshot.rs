@@ -22,7 +22,6 @@ pub struct Snapshot {
     writes: WriteSet,
     usage: Usage,
     newest_seen: Position,
-    seen: Vec<(Bytes, Position)>,
     copies_read: CopiesRead,
     may_miss_commit: bool,
     /// See [`Run::time_lead`]. It outlasts a replay.
@@ -82,7 +81,6 @@ impl Snapshot {
             writes: WriteSet::default(),
             usage: Usage::Undecided,
             newest_seen: Position::MIN,
-            seen: Vec::new(),
             copies_read: CopiesRead::default(),
             may_miss_commit: false,
             time_lead: Duration::ZERO,
@@ -161,7 +159,7 @@ impl Snapshot {
         }
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
-        (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
+        (run.writes, run.newest_seen) = (before.writes, before.newest_seen);
         (run.usage, run.request, run.asked_at) = (before.usage, Some(self.request), Some(asked_at));
         run.copies_read = (self.can_write || self.request.freshness.wants_present()).then_some(before.copies_read);
         let result = statement(&mut run);
@@ -213,8 +211,7 @@ impl Snapshot {
                 };
                 (self.usage, self.copies_read) = (run.usage, run.copies_read.unwrap_or_default());
                 self.may_miss_commit = run.may_miss_commit && run.at.tick < view.time.at(self.request.began);
-                (self.writes, self.newest_seen, self.seen) =
-                    (run.writes, run.newest_seen, run.seen.unwrap_or_default());
+                (self.writes, self.newest_seen) = (run.writes, run.newest_seen);
                 self.writes.shelve_if_large();
                 Step::Done(value)
             }
@@ -266,12 +263,6 @@ impl Snapshot {
             (self.anchor.position.unwrap_or(view.position()), self.anchor.limit),
             (),
         )
-    }
-
-    /// The keys of users' rows that were read with [`Access::get`] or found by a scan, up to a few hundred, with the
-    /// position of the version seen. It serves to name the row in a `40001`.
-    pub fn seen(&self) -> &[(Bytes, Position)] {
-        &self.seen
     }
 
     fn run_exactly_at<T>(

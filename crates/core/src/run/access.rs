@@ -137,7 +137,7 @@ impl Access for Run<'_> {
         self.spend(units_to_read(known.iter().flat_map(|known| &known.value).map(Bytes::len).sum()))?;
         let is_later = |known: &Version| known.number > version && !self.may_be_dropped(known.position);
         let Some(later) = known.filter(is_later) else { return Ok(false) };
-        self.note_version(key, later);
+        self.note_version(later);
         self.memo.iter_mut().for_each(|memo| memo.note_gap());
         Ok(true)
     }

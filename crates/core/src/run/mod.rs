@@ -62,7 +62,6 @@ const UNITS_BETWEEN_CHECKS: u64 = 10_000;
 /// A snapshot that gets this far may outlast the window of history. Shorter ones are spared the search for what to keep.
 const UNITS_BEFORE_PINNING_LIMITS: u64 = 100_000;
 const BULK_WRITES_MIN: usize = 512;
-const SEEN_MAX: usize = 512;
 const DISCARDED_MAX: usize = 64;
 
 /// The row itself, and the records that go with it, such as its request id's.
@@ -121,8 +120,6 @@ pub(crate) struct Run<'a> {
     memo: Option<Memo>,
     /// The newest version that was read, deletions included. The run would have gone the same at any position since.
     pub newest_seen: Position,
-    /// The users' rows that were read, if anyone wants to know.
-    pub seen: Option<Vec<(Bytes, Position)>>,
     /// Likewise what it has read that other sites write.
     pub copies_read: Option<CopiesRead>,
     /// How far the time of any site whose rows a snapshot has read may be ahead of this one's.
@@ -221,7 +218,6 @@ impl<'a> Run<'a> {
             deleted_from: Vec::new(),
             memo: None,
             newest_seen: Position::MIN,
-            seen: None,
             copies_read: None,
             time_lead: Default::default(),
             may_miss_commit: false,

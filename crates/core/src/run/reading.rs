@@ -6,9 +6,7 @@ use tidemark_base::{
 };
 
 use super::memo::Scan;
-use super::{
-    Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, SEEN_MAX, UNITS_BEFORE_PINNING_LIMITS, rows, units_to_read,
-};
+use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BEFORE_PINNING_LIMITS, rows, units_to_read};
 use crate::Version;
 use crate::rules::Read;
 use crate::site::Limit;
@@ -98,11 +96,8 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    pub(super) fn note_version(&mut self, key: &[u8], version: Version) -> Option<Row> {
+    pub(super) fn note_version(&mut self, version: Version) -> Option<Row> {
         self.newest_seen = self.newest_seen.max(version.position);
-        if let Some(seen) = self.seen.as_mut().filter(|seen| seen.len() < SEEN_MAX && !Fragment::of(key).is_schema()) {
-            seen.push((Bytes::copy_from_slice(key), version.position));
-        }
         Some(Row { value: version.value?, version: version.number, position: version.position })
     }
 
@@ -132,7 +127,7 @@ impl<'a> Run<'a> {
         };
         let version = version.and_then(|it| self.beneath_reseed(key, it)).map_err(|error| self.fail(error))?;
         self.check_still_held(fragment)?;
-        let row = version.and_then(|version| self.note_version(key, version));
+        let row = version.and_then(|version| self.note_version(version));
         // The layout's other table has only counters.
         if let Some(row) = row.as_ref().filter(|_| is_request_id && fragment == Fragment::requests(fragment.owner)) {
             self.note_first_try(key, row.position, &row.value)?;
@@ -167,7 +162,7 @@ impl<'a> Run<'a> {
             let step = self.committed_page(&rest)?;
             self.spend(GET_UNITS + SCANNED_ROW_UNITS * step.versions.len() as u32 + units_to_read(step.bytes))?;
             let committed = step.versions.into_iter().filter_map(|(key, version)| {
-                let row = self.note_version(&key, version)?;
+                let row = self.note_version(version)?;
                 Some((key, self.cut_down(row, summary)))
             });
             let committed = committed.collect();

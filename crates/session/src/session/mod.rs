@@ -371,7 +371,7 @@ impl<H: Host> Session<H> {
             (Input::Parameters(values), None) => repeats::own_request_id(&call.statement.text, values)?,
             _ => None,
         };
-        call.is_lookup &= own_id.is_none();
+        (call.is_lookup, call.outline) = (call.is_lookup && own_id.is_none(), known.map(|it| it.outline));
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         self.block.transaction = Some(transaction);
         if !call.is_lookup {

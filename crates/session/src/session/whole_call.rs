@@ -1,7 +1,7 @@
 //! The usual way in which a driver calls a prepared query: Bind, perhaps Describe, Execute and Sync, all sent at once.
 //!
-//! Outside a block, the Sync ends the portal, so no later message can name it. The call is then made straight from the Bind, with no
-//! portal and no copy of a name or a parameter. This only recognizes: whatever is unusual or wrong is left untouched, for the
+//! The call is made straight from the Bind, with no copy of a name or a parameter. Outside a block the Sync ends the portal, so there
+//! need be none. This only recognizes: whatever is unusual or wrong is left untouched, for the
 //! messages' own handlers.
 
 use smallvec::SmallVec;
@@ -38,9 +38,9 @@ type Codes = SmallVec<[i16; 16]>;
 impl<H: Host> Session<H> {
     /// Does all but the Sync, and says whether it did. An error is that of the Execute.
     pub(super) fn take_whole_call(&mut self, bind: &Frame, unsent: Unsent) -> Result<bool> {
-        let is_at_rest =
-            self.block.status == BlockStatus::None && self.block.transaction.is_none() && self.portals.is_empty();
-        if !is_at_rest || bind.body.len() > BIND_BYTES_MAX {
+        let is_in_block = self.block.status == BlockStatus::Explicit;
+        let is_at_rest = self.block.status == BlockStatus::None && self.block.transaction.is_none();
+        if !(is_at_rest || is_in_block) || !self.portals.are_done() || bind.body.len() > BIND_BYTES_MAX {
             return Ok(false);
         }
         let is_described = self.runner.host.are_next(&[DESCRIBE, EXECUTE, SYNC]);
@@ -72,6 +72,9 @@ impl<H: Host> Session<H> {
         }
 
         self.runner.host.skip(if is_described { &[DESCRIBE, EXECUTE] } else { &[EXECUTE] });
+        if is_in_block {
+            self.portals.bind_and_finish(prepared.clone(), formats.clone());
+        }
         let mut call = Call::new(statement.clone(), Input::Parameters(values));
         (call.is_lookup, call.sent) = (description.is_lookup, self.digest_of(&prepared, &sent));
         let (out, is_unprepared) = (&mut self.replies.output, unsent == Unsent::Parsed && bind.statement.is_empty());

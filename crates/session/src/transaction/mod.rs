@@ -71,6 +71,9 @@ const QUEUED_ROWS_MAX: usize = 64;
 /// wait their turn would make it busier.
 const LEASED_CLIENT_TIME_MAX: Duration = Duration::from_secs(1);
 
+/// A transaction with a second call gets room for this many more, so that its calls are seldom copied.
+const USUAL_CALLS: usize = 11;
+
 /// A transaction that has at least one call, and has not ended.
 pub struct Transaction {
     location: Location,
@@ -276,6 +279,9 @@ impl Transaction {
         self.unanswered_bytes += call.bytes();
         if call.statement.changes_schema() {
             self.schema_changes.push(self.program.calls.len());
+        }
+        if self.program.calls.len() == 1 {
+            self.program.calls.reserve(USUAL_CALLS);
         }
         self.program.calls.push(call);
         Ok(())

@@ -50,6 +50,8 @@ pub type Slot = usize;
 
 /// One statement, with every function that it may call.
 pub struct Plan {
+    /// Declared types from which its parameters' would be inferred. See [`crate::Engine::check_inferred`].
+    pub inferred_from: std::sync::OnceLock<Box<[tidemark_value::Type]>>,
     pub description: Arc<Description>,
     pub action: Action,
     pub frame_slots: usize,

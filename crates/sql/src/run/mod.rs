@@ -335,6 +335,7 @@ pub fn bare_plan(frame_slots: usize) -> Plan {
         reads_feed_or_draw: false,
         guesses: Default::default(),
         wear: vec![],
+        inferred_from: Default::default(),
         bytes: 0,
     }
 }
