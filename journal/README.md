@@ -131,6 +131,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A majority decides the schema](deciding-the-schema.md), and [every site fences it first](fencing-the-schema.md)
 - [Partial, expression and covering indexes](index-forms.md)
 - [Reports and loaders](reports-and-loaders.md)
+- [Enums, domains and composite types](user-types.md)
 - [A lone text key is an id](text-keys.md)
 - [Privileges on single objects](privileges.md)
 - [When a cached plan may be used](plans-and-schemas.md)

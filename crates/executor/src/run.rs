@@ -251,7 +251,9 @@ impl Run<'_> {
             Input::Parameters(values) => self.engine.execute_portal(text, types, values, caller, context, access),
             Input::Copy(copy) => {
                 let mut bad_row = None;
-                let mut rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
+                let is_binary = copy.options.format == tidemark_sql::CopyFormat::Binary;
+                let sent = Vec::from_iter(types.iter().map(|of| of.as_sent(is_binary)));
+                let mut rows = CopyReader::new(&copy.table, &copy.options, &sent, &copy.data);
                 let is_restoring =
                     changed(call.settings.as_deref(), RESTORING) == Some("on") && access.may_see_verifiers();
                 if is_restoring {

@@ -186,6 +186,19 @@ pub enum Tag {
     SetConstraints,
     #[n(62)]
     AlterDatabase,
+    /// This and those with higher numbers are from format 12 on.
+    #[n(110)]
+    CreateType,
+    #[n(111)]
+    AlterType,
+    #[n(112)]
+    DropType,
+    #[n(113)]
+    CreateDomain,
+    #[n(114)]
+    AlterDomain,
+    #[n(115)]
+    DropDomain,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -282,6 +295,12 @@ impl fmt::Display for Tag {
             Self::DropSchema => formatter.write_str("DROP SCHEMA"),
             Self::TruncateTable => formatter.write_str("TRUNCATE TABLE"),
             Self::Grant => formatter.write_str("GRANT"),
+            Self::CreateType => formatter.write_str("CREATE TYPE"),
+            Self::AlterType => formatter.write_str("ALTER TYPE"),
+            Self::DropType => formatter.write_str("DROP TYPE"),
+            Self::CreateDomain => formatter.write_str("CREATE DOMAIN"),
+            Self::AlterDomain => formatter.write_str("ALTER DOMAIN"),
+            Self::DropDomain => formatter.write_str("DROP DOMAIN"),
             Self::Revoke => formatter.write_str("REVOKE"),
             Self::Comment => formatter.write_str("COMMENT"),
             Self::AlterDatabase => formatter.write_str("ALTER DATABASE"),

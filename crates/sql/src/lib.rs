@@ -62,7 +62,7 @@ pub use drawing::{
     untold_counters,
 };
 pub use dump::requests::{request_keys, request_of_key};
-pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, listed_columns, qualified_name};
+pub use dump::{ConstraintParts, DUMP_EDITION, DumpedTypes, TableParts, a4fe59d, listed_columns, qualified_name};
 pub use engine::{Caller, Engine, FoundPlan};
 pub use error::Error;
 pub use indexing::{ALL_ROWS, unbuilt_indexes};

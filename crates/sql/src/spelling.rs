@@ -53,7 +53,9 @@ pub fn decode(table: &Table, spelling: &[u8], row: &mut [Value]) -> Checked<bool
         return Ok(false);
     };
     let mut reader = row::Reader::new(spelling);
-    columns(table).try_for_each(|at| reader.read().map(|value| row[at] = value)).map(|()| true)
+    columns(table)
+        .try_for_each(|at| table.columns[at].of.revive(reader.read()?).map(|value| row[at] = value))
+        .map(|()| true)
 }
 
 /// The spelling of the row that has this stored `value`.

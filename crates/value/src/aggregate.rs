@@ -78,7 +78,11 @@ pub fn resolve_aggregate(name: &str, types: &[Type]) -> Result<Aggregate> {
     let signatures = signatures(name);
     let signature = choose(&signatures, types).map_err(|miss| function_error(name, types, miss))?;
     let (arguments, result) = signature.bind(types)?;
-    Ok(Aggregate { arguments, result, kind: signature.payload })
+    let kind = match signature.payload {
+        Kind::JsonArray(_) if result == Type::Json && arguments[0].is_row() => Kind::JsonArray(true),
+        kind => kind,
+    };
+    Ok(Aggregate { arguments, result, kind })
 }
 
 impl Aggregate {
@@ -281,6 +285,7 @@ fn signatures(name: &str) -> Vec<Signature<Kind>> {
         TIMESTAMP,
         INTERVAL,
         Slot::SameArray,
+        Slot::SameEnum,
     ];
     match name {
         "count" => vec![Signature::new(&[], INT8, Kind::Count), Signature::new(&[Slot::Any], INT8, Kind::Count)],

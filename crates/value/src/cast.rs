@@ -33,10 +33,10 @@ impl Cast {
     /// `None` if there is no such cast in this context; the caller words the error, or uses [`Cast::explicit`].
     pub fn resolve(from: Type, to: Type, context: CastContext) -> Option<Self> {
         // Nothing but a literal becomes a vector.
-        let elements = from.element().zip(to.element()).filter(|_| matches!(to, Type::Array(_)));
+        let elements = from.element().zip(to.element()).filter(|_| to.is_array());
         let (source, target) = elements.unwrap_or((from, to));
         match pathway(source, target) {
-            Some((needed, None)) if needed <= context && elements.is_some() && !matches!(from, Type::Array(_)) => {
+            Some((needed, None)) if needed <= context && elements.is_some() && !from.is_array() => {
                 Some(Self { from, to, convert: Some(|value, _| Ok(value.clone())), each_element: true })
             }
             Some((needed, convert)) if needed <= context => {
@@ -50,7 +50,9 @@ impl Cast {
     }
 
     pub fn explicit(from: Type, to: Type) -> Result<Self> {
+        // Only PL/pgSQL takes one composite type for another.
         Self::resolve(from, to, CastContext::Explicit)
+            .filter(|_| from == to || from.shape().and(to.shape()).is_none())
             .ok_or_else(|| SqlError::new(sqlstate::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
     }
 
@@ -84,7 +86,7 @@ pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
     let mut known = types.iter().copied().filter(|&each| each != Type::Unknown);
     let first = known.next().unwrap_or(Type::Text);
     known.try_fold(first, |best, next| {
-        if is_implicit(next, best) {
+        if is_implicit(next, best) && best != Type::record() {
             Ok(best)
         } else if is_implicit(best, next) {
             Ok(next)
@@ -137,6 +139,12 @@ fn pathway(from: Type, to: Type) -> Pathway {
         (Float8, Type::Numeric) => (Assignment, |value, _| Ok(Numeric::from_float(value.float()?)?.into())),
         (Int4, Bool) => (Explicit, |value, _| Ok(Value::Bool(value.int()? != 0))),
         (Bool, Int4) => (Explicit, |value, _| Ok(Value::Int(value.bool()?.into()))),
+        (Type::User(_), Type::User(_)) if from.is_row() && to == Type::record() => return Some((Implicit, None)),
+        (Type::User(_), Type::User(_)) if from.is_row() && to.is_row() => {
+            let convert: Convert =
+                |value, to| to.shape().map_or(Ok(Value::Null), |it| crate::Record::convert(value, it, to));
+            (if from == Type::record() { Implicit } else { CastContext::Procedural }, convert)
+        }
         (Json, Jsonb) | (Jsonb, Json) => (Assignment, through_text),
         (Jsonb, Bool | Int2 | Int4 | Int8 | Type::Numeric | Float8 | Real) => (Explicit, json::to_scalar),
         _ => return time_pathway(from, to).or_else(|| oid_pathway(from, to)).or_else(|| string_pathway(from, to)),

@@ -1,12 +1,14 @@
 //! The parts of a [`Value`]'s encoding in programs and answers that cannot be derived.
 
+use crate::Record;
+use std::cell::Cell;
 use std::sync::Arc;
 
 use minicbor::decode::Error as DecodeError;
 use minicbor::encode::{Error as EncodeError, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
-use crate::{Numeric, Reference, Value};
+use crate::{Numeric, Value};
 
 /// The numbers of [`Value::Array`], [`Value::Vector`] and [`Value::ZeroBased`].
 const ARRAYS: [i64; 3] = [10, 20, 21];
@@ -35,16 +37,32 @@ pub fn decode_text<'bytes, C, T: From<&'bytes str>>(
     decoder.str().map(T::from)
 }
 
-pub fn encode_shared<C, W: Write>(
-    reference: &Reference,
+pub fn encode_shared<C, W: Write, T: Encode<()>>(
+    shared: &Arc<T>,
     encoder: &mut Encoder<W>,
     _: &mut C,
 ) -> Result<(), EncodeError<W::Error>> {
-    encoder.encode(reference)?.ok()
+    encoder.encode(&**shared)?.ok()
 }
 
-pub fn decode_shared<C>(decoder: &mut Decoder, _: &mut C) -> Result<Arc<Reference>, DecodeError> {
+pub fn decode_shared<'bytes, C, T: Decode<'bytes, ()>>(
+    decoder: &mut Decoder<'bytes>,
+    _: &mut C,
+) -> Result<Arc<T>, DecodeError> {
     decoder.decode().map(Arc::new)
+}
+
+/// It counts how deep it is, so that hostile bytes cannot exhaust the stack.
+pub fn decode_record<C>(decoder: &mut Decoder, _: &mut C) -> Result<Arc<Record>, DecodeError> {
+    thread_local!(static DEPTH: Cell<usize> = const { Cell::new(0) });
+    let depth = DEPTH.replace(DEPTH.get() + 1);
+    let record = if depth < crate::record::DEPTH_MAX {
+        decoder.decode()
+    } else {
+        Err(DecodeError::message("rows are nested too deep"))
+    };
+    DEPTH.set(depth);
+    record.map(Arc::new)
 }
 
 pub fn encode_bytes<C, W: Write>(

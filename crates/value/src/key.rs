@@ -11,6 +11,7 @@
 //! | text, bytea, character without its padding | the bytes, with `00` as `01 01` and `01` as `01 02`, then `00` |
 //! | numeric | exponent, pairs of significant digits plus one, `00`; all inverted if negative |
 //! | uuid, timestamp, date, time, float, real, interval, inet | a fixed number of bytes, big-endian, with the sign flipped |
+//! | enum | its label's rank, as an integer |
 //! | array | each element, then `00` |
 
 use crate::value::{ordered_bits, unpadded};
@@ -44,6 +45,7 @@ const TIME: u8 = 0x3b;
 const INET: u8 = 0x3c;
 /// Never stored, and never read back.
 const JSON: u8 = 0x3d;
+const LABEL: u8 = 0x3e;
 const NULL: u8 = 0xfe;
 
 /// Appends one column.
@@ -80,6 +82,16 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         Value::Inet(inet) => tagged(INET, &inet.sort_key()),
         Value::Reference(reference) => encode(&reference.oid.into(), out),
         Value::Bytea(bytes) => terminated(BYTEA, bytes, out),
+        Value::Label(label) => {
+            out.push(LABEL);
+            encode(&Value::Int(label.rank), out);
+        }
+        // No key has one, but rows are grouped by this too.
+        Value::Record(record) => {
+            out.push(JSON);
+            record.values.iter().for_each(|value| encode(value, out));
+            out.push(END);
+        }
         Value::Padded(text) => terminated(PADDED, unpadded(text).as_bytes(), out),
         Value::Json(text) => terminated(JSON, text.as_bytes(), out),
         Value::Jsonb(text) => terminated(JSON, &json::sort_key(text), out),
@@ -103,9 +115,14 @@ pub fn decode(input: &mut &[u8]) -> Result<Value> {
 }
 
 /// Whether [`decode`] gives back an identical value. Equal values must share a key, so `1.0` and `1.00`, `0` and `-0`,
-/// or `1 day` and `24 hours` come back alike. Columns of those types must be stored in the row too.
+/// or `1 day` and `24 hours` come back alike, and a label without its name.
+/// Columns of those types must be stored in the row too.
 pub fn round_trips(of: Type) -> bool {
-    !matches!(of.element().unwrap_or(of), Type::Numeric | Type::Float8 | Type::Real | Type::Interval | Type::Bpchar)
+    of.user().is_none()
+        && !matches!(
+            of.element().unwrap_or(of),
+            Type::Numeric | Type::Float8 | Type::Real | Type::Interval | Type::Bpchar
+        )
 }
 
 fn terminated(tag: u8, bytes: &[u8], out: &mut Vec<u8>) {
@@ -168,6 +185,9 @@ fn read(input: &mut &[u8], may_be_array: bool) -> Option<Value> {
         TEXT => str::from_utf8(&unescape(until(END, input)?)?).ok()?.into(),
         BYTEA => Value::Bytea(unescape(until(END, input)?)?.into()),
         UUID => Value::Uuid(take(input)?),
+        LABEL if (INTEGER_LOWEST..=INTEGER_HIGHEST).contains(input.first()?) => {
+            Value::Label(crate::Label { rank: read(input, false)?.as_int()?, name: String::new() }.into())
+        }
         TIMESTAMP => Timestamp(i64::from_be_bytes(take(input)?) ^ i64::MIN).into(),
         DATE => Value::Date(Timestamp::from_days(i32::from_be_bytes(take(input)?) ^ i32::MIN).ok()?),
         WALL_TIME => Value::WallTime(Timestamp(i64::from_be_bytes(take(input)?) ^ i64::MIN)),

@@ -26,12 +26,14 @@ mod modifier;
 mod numeric;
 mod ordered_set;
 mod overload;
+mod record;
 mod regex;
 mod resolve;
 pub mod row;
 pub mod sqlstate;
 mod time;
 mod types;
+mod user_type;
 mod value;
 pub mod wire;
 pub mod work;
@@ -45,6 +47,7 @@ pub use inet::Inet;
 pub use modifier::Modifier;
 pub use numeric::Numeric;
 pub use ordered_set::OrderedSet;
+pub use record::{Field, Record, Shape};
 pub use resolve::{
     Body, BuiltinForm, Function, Volatility, builtin_forms, choose_user_function, is_function, is_set_function,
     parameter_names, resolve_function, resolve_operator,
@@ -52,4 +55,5 @@ pub use resolve::{
 pub use sqlstate::SqlState;
 pub use time::{Interval, Timestamp};
 pub use types::{Element, Type};
+pub use user_type::{Definition, Form, Label, UserType};
 pub use value::{Reference, Sharing, Text, VALUE_BYTES_MAX, Value};

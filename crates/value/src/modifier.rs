@@ -1,5 +1,6 @@
 //! Type modifiers: the numbers in `numeric(10, 2)`, `varchar(5)` and `timestamptz(3)`.
 
+use crate::{Form, UserType};
 use minicbor::{Decode, Encode};
 
 use crate::numeric::Rounding;
@@ -25,14 +26,50 @@ pub enum Modifier {
     /// `timestamptz(p)`, `timestamp(p)` or `time(p)`
     #[n(3)]
     Fraction(#[n(0)] u8),
+    /// The value is of this domain, or is an array of it. Its constraints are for the compiler to apply. From format 12 on.
+    #[n(4)]
+    Domain(#[n(0)] UserType),
 }
 
 impl Modifier {
+    /// What its domain is declared as.
+    pub fn domain_base(self) -> Option<(Type, Self)> {
+        if let Self::Domain(domain) = self
+            && let Form::Domain(of, modifier) = domain.form
+        {
+            Some((of, modifier))
+        } else {
+            None
+        }
+    }
+
+    /// The one that is left without any domains.
+    pub fn plain(self) -> Self {
+        self.domain_base().map_or(self, |(_, base)| base.plain())
+    }
+
+    /// The domain of a value of type `of`, and whether the value is an array of that.
+    pub fn domain(self, of: Type) -> Option<(UserType, bool)> {
+        let Self::Domain(domain) = self else { return None };
+        Some((domain, of.is_array() && !self.domain_base().is_some_and(|(base, _)| base.is_array())))
+    }
+
+    /// That of the elements of an array which has this one.
+    pub fn of_elements(self) -> Self {
+        self.domain_base().filter(|(base, _)| base.is_array()).map_or(self, |(_, base)| base.of_elements())
+    }
+
+    /// The OID of type `of` with this modifier.
+    pub fn oid(self, of: Type) -> u32 {
+        self.domain(of).map_or(of.oid(), |(domain, is_array)| if is_array { domain.array_oid() } else { domain.oid })
+    }
+
     /// Fits a value (or each element) that already has the right type. Only an explicit cast truncates text.
     pub fn apply(self, value: Value, context: CastContext) -> Result<Value> {
         work::charge_for(&value, Rate::Copy)?;
         match (self, &value) {
             (Self::None, _) => Ok(value),
+            (Self::Domain(_), _) => self.domain_base().map_or(Self::None, |(_, base)| base).apply(value, context),
             (_, Value::Array(elements)) => {
                 crate::array::collect(elements.iter().map(|each| self.apply(each.clone(), context)))
             }
@@ -70,6 +107,7 @@ impl Modifier {
             Self::Length(length) => length.cast_signed() + 4,
             Self::Numeric { precision, scale } => (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4,
             Self::Fraction(digits) => digits.into(),
+            Self::Domain(domain) => domain.typmod(),
         }
     }
 
@@ -93,6 +131,10 @@ impl Modifier {
             // Plain `character` would mean `character(1)`.
             Self::None if scalar == Type::Bpchar => format!("bpchar{brackets}"),
             Self::None => of.to_string(),
+            Self::Domain(domain) => {
+                let is_array = self.domain(of).is_some_and(|(_, is_array)| is_array);
+                format!("{}{}", domain.shown, if is_array { "[]" } else { "" })
+            }
             Self::Numeric { precision, scale } => format!("numeric({precision},{scale}){brackets}"),
             Self::Length(length) => format!("{scalar}({length}){brackets}"),
             Self::Fraction(digits) => of.to_string().replacen(' ', &format!("({digits}) "), 1),

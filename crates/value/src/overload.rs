@@ -17,6 +17,10 @@ pub(crate) enum Slot {
     /// The type that all `CommonElement`s and the elements of all `CommonArray`s can be cast to.
     CommonElement,
     CommonArray,
+    /// Any enum, but the same for all such slots of a call.
+    SameEnum,
+    /// Any row. If all of a call's that have a composite type have the same, the others are cast to that.
+    Row,
 }
 
 pub(crate) struct Signature<T> {
@@ -45,9 +49,10 @@ impl<T> Signature<T> {
             Slot::Any | Slot::NonArray => Ok(if given == Type::Unknown { Type::Text } else { given }),
             Slot::CommonElement => self.common_element(types),
             Slot::CommonArray => self.common_element(types)?.array(),
-            Slot::SameArray | Slot::SameElement => self
-                .same_array(types)
-                .and_then(|array| if slot == Slot::SameArray { Some(array) } else { array.element() })
+            Slot::Row => Ok(common_type("argument", types).ok().filter(|of| of.is_row()).unwrap_or(Type::record())),
+            Slot::SameArray | Slot::SameElement | Slot::SameEnum => self
+                .same(types)
+                .and_then(|same| if slot == Slot::SameElement { same.element() } else { Some(same) })
                 .ok_or_else(|| {
                     let message = "could not determine polymorphic type because input has type unknown";
                     SqlError::new(sqlstate::DATATYPE_MISMATCH, message)
@@ -60,6 +65,9 @@ impl<T> Signature<T> {
     /// Some lists of argument types that it accepts.
     pub fn examples(&self) -> Vec<Vec<Type>> {
         let mut examples = Vec::new();
+        if self.parameters.iter().any(|slot| matches!(slot, Slot::SameEnum | Slot::Row)) {
+            return examples;
+        }
         for element in [Element::Text, Element::Numeric, Element::Int4] {
             let array = Type::Array(element);
             let scalar = array.element().expect("it is an array");
@@ -67,7 +75,7 @@ impl<T> Signature<T> {
                 let concrete = |slot: &Slot| match *slot {
                     Slot::Is(declared) => declared,
                     Slot::Any => any,
-                    Slot::NonArray | Slot::CommonElement | Slot::SameElement => scalar,
+                    Slot::NonArray | Slot::CommonElement | Slot::SameElement | Slot::SameEnum | Slot::Row => scalar,
                     Slot::SameArray | Slot::CommonArray => array,
                 };
                 let types: Vec<_> = self.parameters.iter().map(concrete).collect();
@@ -92,14 +100,18 @@ impl<T> Signature<T> {
                 Slot::Is(declared) => is_implicit(given, declared),
                 Slot::Any => true,
                 Slot::NonArray | Slot::SameElement => !is_array(given),
-                Slot::SameArray => is_array(given) && self.same_array(types) == Some(given),
+                Slot::SameArray => is_array(given) && self.same(types) == Some(given),
+                Slot::SameEnum => given.is_enum() && self.same(types) == Some(given),
+                Slot::Row => given.is_row(),
                 Slot::CommonElement => common_fits(),
                 Slot::CommonArray => is_array(given) && common_fits(),
             })
     }
 
-    fn same_array(&self, types: &[Type]) -> Option<Type> {
-        self.pairs(types).find(|&(slot, given)| slot == Slot::SameArray && given != Type::Unknown).map(|pair| pair.1)
+    fn same(&self, types: &[Type]) -> Option<Type> {
+        let is_known =
+            |&(slot, given): &(Slot, Type)| matches!(slot, Slot::SameArray | Slot::SameEnum) && given != Type::Unknown;
+        self.pairs(types).find(is_known).map(|pair| pair.1)
     }
 
     fn common_element(&self, types: &[Type]) -> Result<Type> {

@@ -36,6 +36,11 @@ pub struct Function {
 }
 
 impl Function {
+    /// An immutable one that has no name, and whose body is given NULLs.
+    pub(crate) fn lenient(arguments: Vec<Type>, result: Type, rate: Rate, body: Body) -> Self {
+        Self { arguments, result, strict: false, volatility: Volatility::Immutable, set: None, body, rate }
+    }
+
     /// Checks strictness, charges for the arguments, then runs the body. Call it through [`work::metered`].
     #[inline]
     pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {

@@ -35,6 +35,8 @@ const PADDED: u8 = 0x18;
 const JSON: u8 = 0x19;
 const JSONB: u8 = 0x1a;
 const INET: u8 = 0x1b;
+/// The fields, as a row.
+const RECORD: u8 = 0x1c;
 /// Plus the length.
 const SHORT_TEXT: u8 = 0x40;
 /// Plus the value.
@@ -74,6 +76,12 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         Value::Jsonb(text) => sized(JSONB, &[text.as_bytes()], out),
         Value::Inet(inet) => sized(INET, &[&[inet.prefix_bits()], inet.octets()], out),
         Value::Reference(reference) => encode(&reference.oid.into(), out),
+        Value::Label(label) => encode(&Value::Int(label.rank), out),
+        Value::Record(record) => {
+            let mut inner = Vec::new();
+            record.values.iter().for_each(|value| encode(value, &mut inner));
+            sized(RECORD, &[&inner], out);
+        }
         Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements) => {
             let mut inner = Vec::new();
             elements.iter().for_each(|element| encode(element, &mut inner));
@@ -82,7 +90,7 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
     }
 }
 
-/// Reads a row's columns in order. Values come back identical.
+/// Reads a row's columns in order. Values come back identical, those of a user's type once it has [revived](crate::Type::revive) them.
 #[derive(Clone, Debug)]
 pub struct Reader<'a>(&'a [u8]);
 
@@ -127,7 +135,7 @@ impl<'a> Reader<'a> {
             FLOAT..=NUMERIC_SPECIAL | WALL_TIME | TIME => 8,
             DATE | REAL => 4,
             UUID | INTERVAL => 16,
-            TEXT..=ARRAY | PADDED..=INET => self.varint()?,
+            TEXT..=ARRAY | PADDED..=RECORD => self.varint()?,
             _ => return None,
         };
         Some((tag, self.0.split_off(..length)?))
@@ -175,15 +183,23 @@ fn decode_uncommon(tag: u8, payload: &[u8]) -> Option<Value> {
                 _ => Numeric::new(BigInt::from_signed_bytes_le(coefficient), scale).ok()?,
             })
         }
-        ARRAY => {
-            let (mut elements, mut reader) = (Vec::new(), Reader(payload));
-            while !reader.is_empty() {
-                elements.push(reader.read_element()?);
-            }
-            elements.into()
-        }
+        ARRAY | RECORD => return decode_nested(tag, payload, 0),
         _ => return None,
     })
+}
+
+/// `depth` counts the rows around it.
+fn decode_nested(tag: u8, payload: &[u8], depth: usize) -> Option<Value> {
+    let depth = Some(depth + usize::from(tag == RECORD)).filter(|&depth| depth <= crate::record::DEPTH_MAX)?;
+    let (mut parts, mut reader) = (Vec::new(), Reader(payload));
+    while !reader.is_empty() {
+        parts.push(match reader.split()? {
+            (ARRAY, _) if tag == ARRAY => return None,
+            (inner @ (ARRAY | RECORD), payload) => decode_nested(inner, payload, depth)?,
+            (inner, payload) => decode(inner, payload)?,
+        });
+    }
+    Some(if tag == ARRAY { parts.into() } else { crate::Record::stored(parts) })
 }
 
 fn fixed(tag: u8, payload: &[u8], out: &mut Vec<u8>) {

@@ -1,5 +1,6 @@
 //! The SQL types, with PostgreSQL's names and OIDs.
 
+use crate::{Form, UserType};
 use std::fmt;
 
 use minicbor::{Decode, Encode};
@@ -7,6 +8,8 @@ use minicbor::{Decode, Encode};
 use crate::{Modifier, Result, SqlError, Value, sqlstate};
 
 const UNKNOWN_OID: u32 = 705;
+/// No built-in type has this OID or a higher one.
+const FIRST_USER_OID: u32 = 16_384;
 const VOID_OID: u32 = 2278;
 const INT2_VECTOR_OID: u32 = 22;
 const OID_VECTOR_OID: u32 = 30;
@@ -94,6 +97,14 @@ pub enum Type {
     Int2Vector,
     #[n(33)]
     OidVector,
+    /// This and the rest are from format 12 on.
+    #[n(34)]
+    User(#[n(0)] UserType),
+    #[n(35)]
+    UserArray(#[n(0)] UserType),
+    /// The OID that a client has given for a parameter, until the catalog has been asked for that type.
+    #[n(36)]
+    Declared(#[n(0)] u32),
 }
 
 /// The types that an array can hold.
@@ -219,8 +230,16 @@ impl Type {
         }
     }
 
+    /// The same for a parameter, which may be of a user's type.
+    pub fn from_declared_oid(oid: u32) -> Option<Self> {
+        if oid >= FIRST_USER_OID { Some(Self::Declared(oid)) } else { Self::from_oid(oid) }
+    }
+
     pub fn oid(self) -> u32 {
         match (self, self.facts()) {
+            (Self::User(user), _) => user.oid,
+            (Self::UserArray(user), _) => user.array_oid(),
+            (Self::Declared(oid), _) => oid,
             (Self::Array(_), Some(facts)) => facts.array_oid,
             (_, Some(facts)) => facts.oid,
             (Self::Void, None) => VOID_OID,
@@ -236,7 +255,7 @@ impl Type {
             Self::Bool | Self::Char => 1,
             Self::Int2 => 2,
             Self::Int4 | Self::Date | Self::Void | Self::Real | Self::Oid => 4,
-            _ if self.is_reference() => 4,
+            _ if self.is_reference() || self.is_enum() => 4,
             Self::Int8 | Self::Float8 | Self::Timestamptz | Self::Timestamp | Self::Time => 8,
             Self::Uuid | Self::Interval => 16,
             Self::Name => 64,
@@ -249,6 +268,7 @@ impl Type {
     pub fn short_name(self) -> &'static str {
         match (self, self.facts()) {
             (_, Some(facts)) => facts.short_name,
+            (Self::User(user) | Self::UserArray(user), _) => user.own_name(),
             (Self::Void, None) => "void",
             (Self::Int2Vector, None) => "int2vector",
             (Self::OidVector, None) => "oidvector",
@@ -261,6 +281,7 @@ impl Type {
         match (self, self.facts()) {
             _ if self.element().is_some() => Err(crate::array::too_many_dimensions()),
             (Self::Unknown, _) => Ok(Self::Array(Element::Text)),
+            (Self::User(user), _) if self != Self::trigger() => Ok(Self::UserArray(user)),
             (_, Some(facts)) => Ok(Self::Array(facts.element)),
             (_, None) => Err(SqlError::new(
                 sqlstate::UNDEFINED_OBJECT,
@@ -273,10 +294,16 @@ impl Type {
     pub fn element(self) -> Option<Self> {
         match self {
             Self::Array(element) => Some(element.into()),
+            Self::UserArray(user) => Some(Self::User(user)),
             Self::Int2Vector => Some(Self::Int2),
             Self::OidVector => Some(Self::Oid),
             _ => None,
         }
+    }
+
+    /// Unlike a vector, such an array is numbered from 1.
+    pub fn is_array(self) -> bool {
+        matches!(self, Self::Array(_) | Self::UserArray(_))
     }
 
     pub fn is_integer(self) -> bool {
@@ -294,17 +321,18 @@ impl Type {
 
     /// Whether `Value`'s order is SQL's for this type, so that it can be sorted and grouped.
     pub fn is_ordered(self) -> bool {
-        !matches!(self.element().unwrap_or(self), Self::Json | Self::Void)
+        !self.has_part(Modifier::None, &|of, _| matches!(of, Self::Json | Self::Void))
     }
 
     /// Whether it can be a column of a primary key or of an index.
     pub fn is_indexable(self) -> bool {
-        self.is_ordered() && self.element().unwrap_or(self) != Self::Jsonb
+        self.is_ordered() && self.element().unwrap_or(self) != Self::Jsonb && self.user().is_none_or(UserType::is_enum)
     }
 
     /// Whether a table can have a column of this type.
     pub fn is_storable(self) -> bool {
-        self.facts().is_some() && !self.element().unwrap_or(self).is_reference()
+        self.user().is_some_and(|user| !user.is_pseudo())
+            || self.facts().is_some() && !self.element().unwrap_or(self).is_reference()
     }
 
     /// `value` as one of this integer type, if it fits.
@@ -320,7 +348,10 @@ impl Type {
     /// PostgreSQL's grouping of types, which steers the resolution of overloads, by its letter in `pg_type`.
     pub fn category(self) -> char {
         match self {
-            Self::Array(_) | Self::Int2Vector | Self::OidVector => 'A',
+            Self::Array(_) | Self::UserArray(_) | Self::Int2Vector | Self::OidVector => 'A',
+            Self::User(user) if user.is_enum() => 'E',
+            Self::User(user) if matches!(user.form, Form::Trigger) => 'P',
+            Self::User(_) => 'C',
             Self::Bool => 'B',
             Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz => 'D',
             Self::Inet => 'I',
@@ -331,7 +362,7 @@ impl Type {
             Self::Text | Self::Varchar | Self::Bpchar | Self::Name => 'S',
             Self::Interval => 'T',
             Self::Uuid | Self::Bytea | Self::Json | Self::Jsonb => 'U',
-            Self::Unknown => 'X',
+            Self::Unknown | Self::Declared(_) => 'X',
             Self::Char => 'Z',
         }
     }
@@ -349,7 +380,9 @@ impl Type {
     fn facts(self) -> Option<&'static Facts> {
         match self {
             Self::Array(element) => Some(&FACTS[element as usize]),
-            scalar => FACTS.iter().find(|facts| facts.of == scalar),
+            Self::User(_) | Self::UserArray(_) | Self::Declared(_) => None,
+            // No other type has contents to compare.
+            scalar => FACTS.iter().find(|facts| std::mem::discriminant(&facts.of) == std::mem::discriminant(&scalar)),
         }
     }
 }
@@ -362,8 +395,9 @@ impl From<Element> for Type {
 
 impl fmt::Display for Type {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.facts().map_or(self.short_name(), |facts| facts.name))?;
-        formatter.write_str(if matches!(self, Self::Array(_)) { "[]" } else { "" })
+        let shown = self.user().map(|user| user.definition().shown.as_str());
+        formatter.write_str(shown.or(self.facts().map(|facts| facts.name)).unwrap_or(self.short_name()))?;
+        formatter.write_str(if self.is_array() { "[]" } else { "" })
     }
 }
 

@@ -3,6 +3,7 @@
 //! A value is three words, and cloning one never allocates. Its `Eq`, `Ord` and `Hash` agree with SQL's comparison of
 //! two values of one type (so `1.0 = 1.00`), with NULL equal to itself and after all else, as in GROUP BY and ORDER BY.
 
+use crate::{Label, Record};
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -76,6 +77,11 @@ pub enum Value {
     /// The array that a vector was cast to, which is still numbered from 0.
     #[n(21)]
     ZeroBased(#[cbor(n(0), encode_with = "cbor::encode_array", decode_with = "cbor::decode_array")] Arc<[Value]>),
+    /// Of an enum. This and the next are from format 12 on.
+    #[n(22)]
+    Label(#[cbor(n(0), encode_with = "cbor::encode_shared", decode_with = "cbor::decode_shared")] Arc<Label>),
+    #[n(23)]
+    Record(#[cbor(n(0), encode_with = "cbor::encode_shared", decode_with = "cbor::decode_record")] Arc<Record>),
 }
 
 /// An object of the catalog, which compares by its OID and is shown by its name. See [`Type::is_reference`].
@@ -148,6 +154,8 @@ impl Value {
                 Self::Numeric(number) => number.extra_bytes(),
                 Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => text.len(),
                 Self::Reference(reference) => reference.name.len(),
+                Self::Label(label) => label.name.len(),
+                Self::Record(record) => record.values.iter().map(Self::footprint).sum(),
                 Self::Array(elements) | Self::Vector(elements) | Self::ZeroBased(elements) => {
                     elements.iter().map(Self::footprint).sum()
                 }
@@ -201,6 +209,7 @@ impl Value {
             Self::Bytea(bytes) => Some(of(bytes)),
             Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => Some(of(text)),
             Self::Array(elements) => Some(of(elements)),
+            Self::Record(record) => Some(of(record)),
             _ => None,
         }
     }
@@ -226,7 +235,9 @@ impl Value {
             Self::Json(_) => 16,
             Self::Jsonb(_) => 17,
             Self::Reference(..) => 18,
-            Self::Null => 19,
+            Self::Label(_) => 19,
+            Self::Record(_) => 20,
+            Self::Null => 21,
         }
     }
 
@@ -242,6 +253,11 @@ impl Value {
             (Self::Json(left), Self::Json(right)) => compare_bytes(left.as_bytes(), right.as_bytes()),
             (Self::Jsonb(left), Self::Jsonb(right)) => json::compare(left, right),
             (Self::Reference(left), Self::Reference(right)) => left.oid.cmp(&right.oid),
+            (Self::Label(left), Self::Label(right)) => left.rank.cmp(&right.rank),
+            (Self::Record(left), Self::Record(right)) => {
+                work::note_bytes(size_of_val(&left.values[..]));
+                left.values.cmp(&right.values)
+            }
             _ if let Some((left, right)) = self.as_array().zip(other.as_array()) => {
                 work::note_bytes(size_of::<Self>() * left.len().min(right.len()));
                 let start = |array| crate::array::lower_bound(array).filter(|_| !left.is_empty());
@@ -323,6 +339,8 @@ impl Hash for Value {
             Self::Json(value) => value.hash(state),
             Self::Jsonb(value) => json::sort_key(value).hash(state),
             Self::Reference(reference) => reference.oid.hash(state),
+            Self::Label(label) => label.rank.hash(state),
+            Self::Record(record) => record.values.hash(state),
         }
     }
 }

@@ -404,7 +404,8 @@ impl<H: Host> Session<H> {
     pub(super) async fn prepare(&mut self, text: &str, declared: Vec<u32>) -> Result<(Vec<u32>, Kind)> {
         let type_of = |&oid: &u32| {
             let hint = "Send the value as text, with no type or one of the supported types.";
-            Type::from_oid(oid).ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"), hint))
+            Type::from_declared_oid(oid)
+                .ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"), hint))
         };
         let types = declared.iter().map(type_of).collect::<Result<Vec<_>>>()?;
         let asked = Arc::new(Statement { text: text.to_owned(), parameters: types, results: None, declared: None });

@@ -1,6 +1,8 @@
 //! A function's definition. It is stored as it is, so its fields are a disk format.
 
+use crate::Column;
 use minicbor::{Decode, Encode};
+use tidemark_value::Modifier;
 use tidemark_value::Type;
 
 use super::{EVERY_ROLE, Grants, Privilege};
@@ -43,6 +45,12 @@ pub struct Function {
     /// From format 12 on. An earlier release stored `IMMUTABLE` as `STABLE`.
     #[cbor(n(14), default)]
     pub is_immutable: bool,
+    /// That of a plain result. From format 12 on.
+    #[n(15)]
+    pub domain: Option<Modifier>,
+    /// The type of the rows of [`Self::returned_table`], as they are now.
+    #[cbor(skip)]
+    pub returned_row: Option<Type>,
     /// The extension that it is a part of. From format 12 on.
     #[n(19)]
     pub extension: Option<String>,
@@ -60,6 +68,9 @@ pub struct Argument {
     pub output: bool,
     #[n(4)]
     pub default: Option<String>,
+    /// From format 12 on. It has no part in the signature.
+    #[n(5)]
+    pub domain: Option<Modifier>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -84,7 +95,44 @@ impl std::fmt::Display for Signature {
     }
 }
 
+impl Argument {
+    pub fn modifier(&self) -> Modifier {
+        self.domain.unwrap_or_default()
+    }
+}
+
 impl Function {
+    /// What it gives: its output arguments, or else one value with no name, which may be a row.
+    pub fn outputs(&self) -> Vec<Column> {
+        let mut outputs = self.arguments.iter().filter(|argument| argument.output);
+        let column = |(name, of): &(Option<String>, Type)| Column {
+            modifier: outputs.next().map_or(self.domain.unwrap_or_default(), Argument::modifier),
+            ..Column::new(name.clone().unwrap_or_default(), *of)
+        };
+        self.returned_row.map_or_else(|| self.results.iter().map(column).collect(), |row| vec![Column::new("", row)])
+    }
+
+    /// Those of its arguments and its results.
+    pub fn types(&self) -> impl Iterator<Item = (Type, Modifier)> {
+        let results = self
+            .results
+            .iter()
+            .filter(|_| self.returned_table.is_none())
+            .map(|(_, of)| (*of, self.domain.unwrap_or_default()));
+        self.arguments.iter().map(|it| (it.of, it.modifier())).chain(results)
+    }
+
+    pub fn change_types<E>(
+        &mut self,
+        mut change: impl FnMut(&mut Type, &mut Modifier) -> Result<(), E>,
+    ) -> Result<(), E> {
+        for argument in &mut self.arguments {
+            change(&mut argument.of, argument.domain.as_mut().unwrap_or(&mut Modifier::None))?;
+        }
+        let mut results = self.results.iter_mut().filter(|_| self.returned_table.is_none());
+        results.try_for_each(|(_, of)| change(of, self.domain.as_mut().unwrap_or(&mut Modifier::None)))
+    }
+
     pub fn signature(&self) -> Signature {
         Signature { name: self.name.clone(), inputs: self.input_types() }
     }

@@ -59,6 +59,8 @@ impl Table {
                 row[column] = Value::Null;
             } else if wanted && reader.is_empty() {
                 row[column] = self.absent.get(column).cloned().unwrap_or_default();
+            } else if wanted && self.columns[column].of.user().is_some() {
+                row[column] = self.columns[column].of.revive(reader.read()?)?;
             } else if wanted {
                 row[column] = reader.read()?;
             } else {

@@ -18,6 +18,7 @@ mod new_history;
 mod objects;
 mod sequence;
 mod table;
+mod user_type;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -50,7 +51,10 @@ use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::IndexKind;
 use crate::syntax::tree::{Name, TypeName};
 
+pub use user_type::{Domain, StoredType, TypeKind, uses_type};
+
 const TABLE: u8 = b't';
+const TYPE: u8 = b'y';
 const FUNCTIONS: u8 = b'f';
 const INDEX: u8 = b'i';
 /// The name of a primary key that rows are stored by, and that therefore has no index. The entry counts only while its table has
@@ -116,6 +120,9 @@ enum Entry {
     /// A role's name, which is empty for all roles, and its value of [`crate::setting::TEXT_KEYS_NAME_OWNERS`].
     #[n(7)]
     TextKeyRule(#[n(0)] String, #[n(1)] bool),
+    /// From format 12 on.
+    #[n(12)]
+    Type(#[n(0)] Box<StoredType>),
 }
 
 impl<'run> Catalog<'run> {
@@ -145,7 +152,7 @@ impl<'run> Catalog<'run> {
         let Some(row) = self.read_row(key(TABLE, name))? else { return Ok(None) };
         let table = decode(&row.value)?.into_table(row.position)?;
         self.decoded_bytes += 2 * row.value.len() + size_of_val(&table.columns[..]);
-        Ok(Some(table))
+        self.complete_table(table).map(Some)
     }
 
     /// The table that has this index.
@@ -217,7 +224,10 @@ impl<'run> Catalog<'run> {
 
     /// Every table, by name. This reads a range, so no plan may depend on it.
     pub fn tables(&mut self) -> Result<Vec<Arc<Table>>> {
-        scan_rows(TABLE, self.access)?.iter().map(|row| Ok(decode(&row.value)?.into_table(row.position)?)).collect()
+        scan_rows(TABLE, self.access)?
+            .iter()
+            .map(|row| self.complete_table(decode(&row.value)?.into_table(row.position)?))
+            .collect()
     }
 
     /// Every function. No plan may depend on this either.
@@ -227,6 +237,8 @@ impl<'run> Catalog<'run> {
             let Entry::Functions(functions) = decode(&value)? else { return Err(unreadable().into()) };
             all.extend(functions);
         }
+        all.iter_mut()
+            .try_for_each(|function| function.change_types(|of, modifier| self.complete_both(of, modifier)))?;
         Ok(all)
     }
 
@@ -237,11 +249,7 @@ impl<'run> Catalog<'run> {
             Some(Entry::Functions(functions)) => functions,
             Some(_) => return Err(unreadable().into()),
         };
-        for function in &mut functions {
-            if let Some(table) = function.returned_table.as_ref().map(|name| self.table(name)).transpose()?.flatten() {
-                function.results = table.as_results();
-            }
-        }
+        functions.iter_mut().try_for_each(|function| self.complete_function(function))?;
         Ok(functions)
     }
 
@@ -407,6 +415,7 @@ pub fn unfenced<T>(access: &mut dyn Access, change: impl FnOnce(&mut dyn Access)
     result
 }
 
+/// Only a built-in one. See [`Catalog::resolve_type`].
 pub fn resolve_type(written: &TypeName) -> Checked<(Type, Modifier)> {
     let (of, modifier) = Type::from_name(&written.name, &written.modifiers)?;
     Ok((if written.array { of.array()? } else { of }, modifier))
@@ -420,6 +429,7 @@ pub fn describe_entry(rest: &[u8]) -> String {
         [FUNCTIONS, name @ .., 0] => format!("function {}", String::from_utf8_lossy(name)),
         [SEQUENCE, name @ .., 0] => format!("sequence {}", String::from_utf8_lossy(name)),
         [VIEW, name @ .., 0] => format!("view {}", String::from_utf8_lossy(name)),
+        [TYPE, name @ .., 0] => format!("type {}", String::from_utf8_lossy(name)),
         [ROLE, name @ .., 0] => format!("role {}", String::from_utf8_lossy(name)),
         _ => "the schema".to_owned(),
     }

@@ -95,11 +95,11 @@ impl Catalog<'_> {
     }
 
     pub fn view(&mut self, name: &str) -> Result<Option<View>> {
-        self.read(key(VIEW, name))?.map(Entry::into_view).transpose()
+        self.read(key(VIEW, name))?.map(|entry| self.complete_view(entry.into_view()?)).transpose()
     }
 
     pub fn views(&mut self) -> Result<Vec<View>> {
-        scan(VIEW, self.access)?.iter().map(|value| decode(value)?.into_view()).collect()
+        scan(VIEW, self.access)?.iter().map(|value| self.complete_view(decode(value)?.into_view()?)).collect()
     }
 
     pub fn put_view(&mut self, view: View) -> Result<(), Stop> {

@@ -209,6 +209,8 @@ impl TableColumn {
 
     /// What keeps the place of the column with this attribute number, under the name that PostgreSQL gives it.
     pub fn dropped(number: usize, of: Type) -> Self {
+        // A user's type may be dropped next.
+        let of = of.as_sent(false);
         Self { is_hidden: true, ..Self::new(format!("{DROPPED_PREFIX}{number}........"), of, Modifier::None) }
     }
 

@@ -3,6 +3,7 @@
 //! Values are always computed in UTC, and intervals become text in the default style. A session may have other values for both,
 //! which is harmless for most statements. The rest are refused when they are run, since plans are shared between sessions.
 
+use tidemark_value::Modifier;
 use tidemark_value::{Timestamp, Type, Value};
 
 use super::{Compiler, Typed};
@@ -18,8 +19,8 @@ impl Compiler<'_> {
             // The session looks at a parameter when it reads it.
             (_, Some(Value::Null)) | (Type::Unknown, None) => {}
             (Type::Unknown, Some(Value::Text(literal))) => {
-                let is_local =
-                    scalar(to) == Type::Timestamptz && (to != scalar(to) || Timestamp::is_local_time(literal));
+                let is_local = to.has_part(Modifier::None, &|part, _| part == Type::Timestamptz)
+                    && (to != Type::Timestamptz || Timestamp::is_local_time(literal));
                 // A default or a check can only have been made in UTC, and PostgreSQL would have read it then.
                 self.unit.assumes.utc |= is_local && !self.refuses_subqueries;
                 self.unit.literals.has_local_time |= is_local;
@@ -60,7 +61,7 @@ impl Compiler<'_> {
     /// For a value of type `result` that is made from values of these `types`.
     pub fn note_shown(&mut self, types: &[Type], result: Type) {
         let is_text = matches!(scalar(result), Type::Text | Type::Varchar | Type::Bpchar | Type::Json | Type::Jsonb);
-        let shows = |wanted| is_text && types.iter().any(|&of| scalar(of) == wanted);
+        let shows = |wanted| is_text && types.iter().any(|of| of.has_part(Modifier::None, &|part, _| part == wanted));
         self.unit.assumes.interval_style |= shows(Type::Interval);
         self.unit.assumes.utc |= shows(Type::Timestamptz);
     }

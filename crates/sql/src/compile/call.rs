@@ -1,6 +1,10 @@
 //! Calls: of special forms, of built-in functions, and of users' functions.
 
+use super::user_type::called_enum;
+use crate::Error;
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use tidemark_value::Modifier;
 
 use tidemark_value::{
     Cast, CastContext, Type, Value, choose_user_function, is_aggregate, is_function, is_set_function, parameter_names,
@@ -48,22 +52,22 @@ impl Compiler<'_> {
         if let Some(intrinsic) = self.intrinsic(call)? {
             return Ok(intrinsic);
         }
-        let (function, mut arguments) = self.arguments(call, &call.arguments)?;
+        let (function, arguments) = self.arguments(call, &call.arguments)?;
         if function != call.name.name {
             return self.builtin_call(&Name::bare(function), arguments);
         }
-        if !call.named.is_empty() {
-            self.add_named(call, &mut arguments)?;
-        }
-        match self.resolve(&call.name, arguments)? {
+        match self.resolve(&call.name, arguments, &call.named)? {
             Resolved::Other(arguments) => self.builtin_call(&call.name, arguments),
-            Resolved::User(Invocation { function, callee, arguments }) => match function.results[..] {
-                [(_, of)] if !function.returns_set && function.returned_table.is_none() => {
-                    let (volatile, function) = (function.volatile, function.signature().into());
-                    Ok(Typed::new(Expr::Call { callee: callee as u32, function, volatile, arguments }, of))
-                }
-                _ => Err(only_in_from(&call.name).into()),
-            },
+            Resolved::User(Invocation { function, .. }) if function.returns_set => Err(only_in_from(&call.name).into()),
+            Resolved::User(Invocation { function, callee, arguments }) => {
+                let (of, modifier) = if let [only] = &function.outputs()[..] {
+                    (only.of, only.modifier)
+                } else {
+                    (Type::record(), Modifier::None)
+                };
+                let (volatile, function) = (function.volatile, function.signature().into());
+                Ok(Typed { expr: Expr::Call { callee: callee as u32, function, volatile, arguments }, of, modifier })
+            }
         }
     }
 
@@ -74,20 +78,31 @@ impl Compiler<'_> {
     }
 
     /// Users' functions compete with the built-in ones of their name on equal terms.
-    pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Result<Resolved> {
-        let mut functions = self.catalog.functions_written_as(name)?;
+    pub fn resolve(&mut self, name: &Name, mut arguments: Vec<Typed>, named: &[(String, Written)]) -> Result<Resolved> {
+        let (mut functions, names) =
+            (self.catalog.functions_written_as(name)?, Vec::from_iter(named.iter().map(|(name, _)| name.as_str())));
+        if let Some(at) = (0..names.len()).find(|&at| names[..at].contains(&names[at])) {
+            return Err(syntax_error(format!("argument name \"{}\" used more than once", names[at])).into());
+        }
+        arguments.extend(self.exprs(named.iter().map(|(_, value)| value))?);
         let types = types_of(&arguments);
-        let chosen = best_overload(name, &functions, &types)?.or_else(|| self.hiding_builtin(name, &functions, &types));
-        let Some(chosen) = chosen else { return Ok(Resolved::Other(arguments)) };
+        let chosen = best_overload(name, &functions, &types, &names)?;
+        let Some(chosen) =
+            chosen.or_else(|| self.hiding_builtin(name, &functions, &types).filter(|_| names.is_empty()))
+        else {
+            return Ok(Resolved::Other(in_builtin_order(name, arguments, &names)?));
+        };
         let function = functions.swap_remove(chosen);
         self.bind(|| Binding::Function(function.signature()));
         let is_it = |other: &catalog::Function| other.input_types() == function.input_types();
         let overload = self.catalog.functions(&function.name)?.iter().position(is_it).expect("it was found there");
-        let wanted = function.input_types();
-        let mut arguments = self.convert_all(arguments, &wanted)?;
-        for argument in function.inputs().skip(types.len()) {
-            arguments.push(self.argument_default(argument)?);
-        }
+        let places = places_of(&function, types.len(), &names).expect("it was chosen for those");
+        let mut given = BTreeMap::from_iter(places.into_iter().zip(arguments));
+        let argument = |(at, input): (usize, &catalog::Argument)| match given.remove(&at) {
+            Some(typed) => self.convert(typed, input.of, CastContext::Implicit),
+            None => self.argument_default(input),
+        };
+        let arguments = function.inputs().enumerate().map(argument).collect::<Result<_>>()?;
         let callee = Callee { name: function.name.clone(), overload, inherited_path: None };
         let index = self.unit.callees.iter().position(|known| *known == callee).unwrap_or_else(|| {
             self.unit.callees.push(callee);
@@ -117,7 +132,7 @@ impl Compiler<'_> {
         if name.qualifier.is_some() {
             return Ok(());
         }
-        match best_overload(name, &self.catalog.functions_written_as(name)?, types) {
+        match best_overload(name, &self.catalog.functions_written_as(name)?, types, &[]) {
             Ok(None) => Ok(()),
             _ => {
                 let what = format!("a call of {name} that fits both the built-in function and one of yours");
@@ -141,6 +156,16 @@ impl Compiler<'_> {
 
     pub fn builtin_call(&mut self, written: &Name, mut arguments: Vec<Typed>) -> Result<Typed> {
         let (name, types) = (written.name.as_str(), types_of(&arguments));
+        if let &[from] = &types[..]
+            && !(is_builtin_schema(written) && crate::ddl::is_builtin(name))
+            && let Some((of, modifier)) =
+                Error::apart(self.catalog.type_named(written))?.ok().flatten().filter(|(of, _)| !of.is_row())
+            && Cast::explicit(from, of).is_ok()
+        {
+            self.bind_type(of, modifier);
+            let value = self.convert(arguments.remove(0), of, CastContext::Explicit)?;
+            return Ok(Typed { expr: self.fit(value, of, modifier, CastContext::Explicit)?, of, modifier });
+        }
         if !is_builtin_schema(written) {
             return Err(match written.qualifier.as_deref() {
                 Some("tidemark") if name == "changes" => only_in_from(written),
@@ -171,10 +196,16 @@ impl Compiler<'_> {
             ("generate_series" | "unnest", _) => return Err(only_in_from(written).into()),
             _ if is_set_function(name) => return Err(only_in_from(written).into()),
             ("current_timestamp", []) => self.builtin("now", resolve_function("now", &[])?, vec![])?,
-            ("pg_typeof", [of]) => self.with_value(arguments.remove(0), |compiler, _| {
-                compiler.bind(|| Binding::Width(*of));
-                Ok(Typed::constant(Value::reference(of.oid(), of.to_string()), Type::Regtype))
-            })?,
+            ("pg_typeof", &[of]) => {
+                let modifier = Some(arguments[0].modifier).filter(|it| it.domain(of).is_some());
+                self.with_value(arguments.remove(0), |compiler, _| {
+                    compiler.bind(|| Binding::Width(of));
+                    let (oid, shown) =
+                        modifier.map_or_else(|| (of.oid(), of.to_string()), |it| (it.oid(of), it.describe(of)));
+                    Ok(Typed::constant(Value::reference(oid, shown), Type::Regtype))
+                })?
+            }
+            _ if let Some(of) = called_enum(name, &types) => self.enum_call(name, of, arguments)?,
             ("version", []) => Typed::constant(VERSION, Type::Text),
             ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
             _ if let Some(function) = system::resolve_function(name, &types)? => {
@@ -196,36 +227,6 @@ impl Compiler<'_> {
         })
     }
 
-    /// Appends the named arguments in their places, with defaults for those that are left out.
-    fn add_named(&mut self, call: &Call, arguments: &mut Vec<Typed>) -> Result {
-        let zero = |name: &&str| catalog::Argument {
-            name: Some((*name).to_owned()),
-            of: Type::Int4,
-            input: true,
-            output: false,
-            default: Some("0".to_owned()),
-        };
-        let inputs: Vec<_> =
-            match (parameter_names(&call.name.name), &self.catalog.functions_written_as(&call.name)?[..]) {
-                (Some(names), []) => names.iter().map(zero).collect(),
-                (None, [only]) => only.inputs().cloned().collect(),
-                _ => return Err(unsupported("naming this function's arguments", "Pass them in order.").into()),
-            };
-        let missing =
-            || fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not take these arguments", call.name));
-        let mut used = 0;
-        for input in inputs.iter().skip(arguments.len()) {
-            let given = call.named.iter().find(|(name, _)| input.name.as_ref() == Some(name));
-            used += usize::from(given.is_some());
-            arguments.push(match given {
-                Some((_, value)) => self.expr(value)?,
-                None if input.default.is_some() => Typed::new(self.argument_default(input)?, input.of),
-                None => return Err(missing().into()),
-            });
-        }
-        if used == call.named.len() { Ok(()) } else { Err(missing().into()) }
-    }
-
     fn null_if(&mut self, value: Typed, marker: Typed) -> Result<Typed> {
         // PostgreSQL has an `=` between these pairs of types, and so converts neither side.
         let of = match (value.of, resolve_operator("=", &[value.of, marker.of])?.arguments[0]) {
@@ -245,17 +246,16 @@ impl Compiler<'_> {
     /// Whether `written` is a call that gives a set of rows.
     pub fn returns_set(&mut self, written: &Written) -> Result<bool> {
         let Written::Call(call) = written else { return Ok(false) };
-        if !call.named.is_empty() || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
+        if call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Ok(false);
         }
         if matches!(call.name.name.as_str(), "generate_series" | "unnest" | "pg_get_keywords")
             || is_set_function(&call.name.name)
         {
-            return Ok(!call.name.name.contains("_each"));
+            return Ok(true);
         }
         let functions = self.catalog.functions_written_as(&call.name)?;
-        Ok(!functions.is_empty()
-            && functions.iter().all(|function| function.returns_set && function.results.len() == 1))
+        Ok(!functions.is_empty() && functions.iter().all(|function| function.returns_set))
     }
 }
 
@@ -264,16 +264,49 @@ pub fn is_builtin_schema(name: &Name) -> bool {
         || name.qualifier.as_deref() == Some("information_schema") && name.name.starts_with("_pg_")
 }
 
-/// Which of the user's `functions` a call means, if any.
-fn best_overload(name: &Name, functions: &[catalog::Function], types: &[Type]) -> Checked<Option<usize>> {
-    let inputs: Vec<_> = functions.iter().map(catalog::Function::input_types).collect();
-    let may_omit_rest = |at: usize| functions[at].inputs().skip(types.len()).all(|argument| argument.default.is_some());
-    let candidate = |at: usize| Some((at, inputs[at].get(..types.len()).filter(|_| may_omit_rest(at))?));
-    let candidates: Vec<_> = (0..functions.len()).filter_map(candidate).collect();
+/// For each of a call's `count` arguments, of which the last have these `names`, its place among the function's inputs. None
+/// if they do not fit it.
+fn places_of(function: &catalog::Function, count: usize, names: &[&str]) -> Option<Vec<usize>> {
+    let (inputs, unnamed) = (Vec::from_iter(function.inputs()), count - names.len());
+    let named =
+        |name: &&str| inputs.iter().position(|input| input.name.as_deref() == Some(name)).filter(|&at| at >= unnamed);
+    let places: Vec<_> = (0..unnamed).map(Some).chain(names.iter().map(named)).collect::<Option<_>>()?;
+    let has_all = inputs.iter().enumerate().all(|(at, input)| input.default.is_some() || places.contains(&at));
+    (has_all && count <= inputs.len()).then_some(places)
+}
+
+/// The same for a built-in function, whose `arguments` it puts in order.
+fn in_builtin_order(function: &Name, mut arguments: Vec<Typed>, names: &[&str]) -> Checked<Vec<Typed>> {
+    if names.is_empty() {
+        return Ok(arguments);
+    }
+    let mut named = BTreeMap::from_iter(names.iter().copied().zip(arguments.split_off(arguments.len() - names.len())));
+    let Some(all) = parameter_names(&function.name).or((!is_function(&function.name)).then_some(&[])) else {
+        return Err(unsupported("naming this function's arguments", "Pass them in order."));
+    };
+    let rest = all.iter().skip(arguments.len());
+    arguments.extend(rest.map(|name| named.remove(name).unwrap_or_else(|| Typed::constant(0, Type::Int4))));
+    let missing = || fail(sqlstate::UNDEFINED_FUNCTION, format!("function {function} does not take these arguments"));
+    named.is_empty().then_some(arguments).ok_or_else(missing)
+}
+
+/// Which of the user's `functions` a call means, if any. The last of its arguments have these `names`.
+fn best_overload(
+    name: &Name,
+    functions: &[catalog::Function],
+    types: &[Type],
+    names: &[&str],
+) -> Checked<Option<usize>> {
+    let wanted = |function: &catalog::Function| {
+        let inputs = function.input_types();
+        Some(Vec::from_iter(places_of(function, types.len(), names)?.into_iter().map(|at| inputs[at])))
+    };
+    let wanted = Vec::from_iter(functions.iter().map(wanted));
+    let candidates = Vec::from_iter(wanted.iter().enumerate().filter_map(|(at, types)| Some((at, types.as_deref()?))));
     if candidates.is_empty() {
         return Ok(None);
     }
-    choose_user_function(&name.name, is_builtin_schema(name), &candidates, types)
+    choose_user_function(&name.name, is_builtin_schema(name) && names.is_empty(), &candidates, types)
 }
 
 fn only_in_from(name: &Name) -> crate::error::SqlError {

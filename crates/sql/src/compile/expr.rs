@@ -6,9 +6,9 @@ use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
 use super::operator::simplified;
 use super::outside::Outside;
+use super::row_value::row_null_test;
 use super::{Binding, Compiler, NODE_BYTES, Typed, types_of};
 use crate::Column;
-use crate::catalog::resolve_type;
 use crate::error::{Result, SqlError, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Subquery, SubqueryKind};
 use crate::run::pay;
@@ -136,9 +136,10 @@ impl Compiler<'_> {
                     return Err(fail(sqlstate::UNDEFINED_PARAMETER, message).into());
                 }
             },
-            Written::Name(name) | Written::Collated(name) => self.name(name)?,
+            Written::Name(name) | Written::Collated(name) => self.name_or_row(name)?,
             Written::Default => return Err(syntax_error("DEFAULT is not allowed in this context").into()),
-            Written::Row(_) => return Err(unsupported("a row as a value", "Rows can only be compared.").into()),
+            Written::Row(fields) => self.written_row(fields, Self::row_value)?,
+            Written::Star(name) => self.starred_row(name)?,
             Written::Not(operand) => Typed::boolean(Expr::Not(Box::new(self.expr_as(operand, Type::Bool, "NOT")?))),
             Written::And(operands) => Typed::boolean(simplified(Expr::And(self.conditions(operands, "AND", false)?))),
             Written::Or(operands) => Typed::boolean(simplified(Expr::Or(self.conditions(operands, "OR", true)?))),
@@ -187,9 +188,12 @@ impl Compiler<'_> {
     /// A row or a record is NULL if all its fields are, and NOT NULL if none is.
     fn null_test(&mut self, operand: &Written, null: bool) -> Result<Expr> {
         let fields = match operand {
-            Written::Row(fields) => self.exprs(fields)?,
+            Written::Row(fields) => self.exprs(&*self.without_stars(fields)?)?,
             Written::Name(name) if self.is_record(name) => self.record_or_null(&name.name)?,
-            _ => vec![self.expr(operand)?],
+            _ => match self.expr(operand)? {
+                row if row.of.is_row() => return Ok(row_null_test(row, null)),
+                value => vec![value],
+            },
         };
         let test = |field: Typed| {
             let is_null = Expr::Same(Box::new([field.expr, Expr::NULL]));
@@ -199,8 +203,11 @@ impl Compiler<'_> {
     }
 
     fn explicit_cast(&mut self, operand: &Written, to: &TypeName) -> Result<Typed> {
-        let (of, modifier) = resolve_type(to)?;
-        let convert = |compiler: &mut Self, operand, to| {
+        let (of, modifier) = self.resolve_type(to)?;
+        let convert = |compiler: &mut Self, operand: &Written, to: Type| {
+            if let (Written::Row(fields), Some(shape)) = (operand, to.shape()) {
+                return compiler.cast_row(fields, to, shape, CastContext::Explicit);
+            }
             let typed = compiler.expr(operand)?;
             if typed.of.element().is_some() && to != of {
                 return Err(one_dimension().into());
@@ -215,7 +222,7 @@ impl Compiler<'_> {
             }
             _ => convert(self, operand, of)?,
         };
-        Ok(Typed { expr: self.fit(expr, modifier, CastContext::Explicit)?, of, modifier })
+        Ok(Typed { expr: self.fit(expr, of, modifier, CastContext::Explicit)?, of, modifier })
     }
 
     fn case(
@@ -292,7 +299,7 @@ impl Compiler<'_> {
             return Err(one_dimension().into());
         }
         let operands = Box::new([array.expr, self.subscript(indexes[0])?]);
-        Ok(Typed { expr: self.fold(Expr::Element(operands))?, of, modifier: array.modifier })
+        Ok(Typed { expr: self.fold(Expr::Element(operands))?, of, modifier: array.modifier.of_elements() })
     }
 
     /// `name[0] = '_'` is how `pg_dump` tells the types of arrays. It is taken whole, since no `"char"` holds a byte beyond ASCII.

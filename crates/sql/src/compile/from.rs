@@ -96,12 +96,13 @@ impl Compiler<'_> {
                 self.table_names.insert((table.name.clone(), table.oid_serial()));
                 (Source::Table(self.scan(table, relation.first)), relation)
             }
-            tree::Source::Function { name, arguments, ordinality } => {
+            tree::Source::Function { name, arguments, named, defined, ordinality } => {
                 let arguments = self.exprs(self.passed(arguments))?;
                 // A stored query that reads from 0 may rely on what `*` stands for.
                 let unlisted = (is_ours(name, "changes") && !has_feed_cursor(&arguments)).then_some(CHANGES.len() - 1);
-                let (generator, arguments, mut columns) =
-                    self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
+                let (generator, arguments, columns) =
+                    self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments, named)?;
+                let (generator, mut columns) = self.spread(generator, columns, defined)?;
                 columns.extend(ordinality.then(|| Column::new("ordinality", Type::Int8)));
                 let relation = Relation { unlisted, ..self.relation(&name.name, columns) };
                 (Source::Function { generator, arguments, ordinality: *ordinality }, relation)
@@ -146,9 +147,8 @@ impl Compiler<'_> {
     fn has_named_row_type(&mut self, written: &tree::Source, source: &Source) -> Result<bool> {
         Ok(match (written, source) {
             (tree::Source::Table(name), _) => self.find_named_query(name).is_none(),
-            (_, Source::Function { generator: Generator::Routine { callee, .. }, ordinality: false, .. }) => {
-                let callee = &self.unit.callees[*callee];
-                self.catalog.functions(&callee.name)?[callee.overload].returned_table.is_some()
+            (_, Source::Function { generator: Generator::Spread(_, shapes), ordinality: false, .. }) => {
+                shapes.len() == 1
             }
             _ => false,
         })
@@ -209,12 +209,19 @@ impl Compiler<'_> {
     }
 
     /// A function that gives one nameless column has it named `label`.
-    pub fn generator(&mut self, name: &Name, label: &str, arguments: Vec<Typed>) -> Result<Generated> {
-        let arguments = match self.resolve(name, arguments)? {
+    pub fn generator(
+        &mut self,
+        name: &Name,
+        label: &str,
+        arguments: Vec<Typed>,
+        named: &[(String, tree::Expr)],
+    ) -> Result<Generated> {
+        let arguments = match self.resolve(name, arguments, named)? {
             Resolved::Other(arguments) => arguments,
             Resolved::User(Invocation { function, callee, arguments }) => {
-                let columns =
-                    function.results.iter().map(|(name, of)| Column::new(name.as_deref().unwrap_or(label), *of));
+                let labelled =
+                    |it: Column| if it.name.is_empty() { Column { name: label.to_owned(), ..it } } else { it };
+                let columns = function.outputs().into_iter().map(labelled);
                 return Ok((Generator::Routine { callee, is_listed: false }, arguments, columns.collect()));
             }
         };

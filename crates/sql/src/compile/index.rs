@@ -208,7 +208,9 @@ fn is_stable_cast(cast: &Cast) -> bool {
 }
 
 fn is_shown_by_settings(of: Type) -> bool {
-    matches!(of, Type::Date | Type::Timestamp | Type::Timestamptz | Type::Interval) || of.element().is_some()
+    matches!(of, Type::Date | Type::Timestamp | Type::Timestamptz | Type::Interval)
+        || of.element().is_some()
+        || of.user().is_some()
 }
 
 fn is_among(names: &str, builtin: &Builtin) -> bool {

@@ -43,6 +43,7 @@ mod refresh;
 mod routine;
 mod row;
 mod row_json;
+mod row_value;
 mod scope;
 mod seek;
 mod seek_order;
@@ -52,6 +53,7 @@ mod step;
 mod stored;
 mod summary;
 mod terms;
+mod user_type;
 mod variable;
 mod view;
 mod window;
@@ -72,6 +74,7 @@ pub use stored::{
     Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, is_of_identity, literals_of_argument,
     literals_of_table, literals_of_view, meaning, sequences_behind_default, sequences_in_default,
 };
+pub use user_type::check_domain;
 use variable::Variable;
 pub use view::compile_view;
 pub use write::{
@@ -160,6 +163,9 @@ struct Compiler<'run> {
     refuses_subqueries: bool,
     in_argument_default: bool,
     in_identity_default: bool,
+    is_copying: bool,
+    /// How many checks of domains are being compiled, one inside the other.
+    domain_checks: usize,
     /// Whether the latest statement of a SQL function is a query that calls users' functions.
     ends_in_query_with_calls: bool,
     nodes: usize,
@@ -217,7 +223,7 @@ pub fn compile_statement<'run>(
     let mut compiler = Compiler::new(access);
     compiler.planning.oracle = oracle;
     if let Statement::Data(_) | Statement::Explain(..) | Statement::CreateFrom { .. } = statement {
-        let mut types = declared.to_vec();
+        let mut types = declared.iter().map(|&of| compiler.catalog.declared_type(of)).collect::<Result<Vec<_>>>()?;
         types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
         compiler.request_id = crate::request_id_in(text);
         compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
@@ -275,6 +281,9 @@ pub fn compile_statement<'run>(
         let message = format!("could not determine data type of parameter ${}", index + 1);
         return Err(fail(sqlstate::INDETERMINATE_DATATYPE, message).into());
     }
+    if columns.iter().flatten().map(|column| &column.of).chain(&parameters).any(|of| of.user().is_some()) {
+        compiler.catalog.require_format_12("a row as a value")?;
+    }
     let tables = std::mem::take(&mut compiler.table_names);
     let unit = compiler.finish(text);
     // What it may do is known only once its functions are linked in.
@@ -315,6 +324,8 @@ impl<'run> Compiler<'run> {
             refuses_subqueries: false,
             in_argument_default: false,
             in_identity_default: false,
+            is_copying: false,
+            domain_checks: 0,
             ends_in_query_with_calls: false,
             nodes: 0,
             copies: copies::Copies::default(),
@@ -462,6 +473,9 @@ impl<'run> Compiler<'run> {
                 }
                 let access = &mut *self.catalog.access;
                 let value = work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?;
+                if let (Some(text), Value::Label(label)) = (literal.as_str(), &value) {
+                    self.rebind_string(text, Binding::Label(label.rank));
+                }
                 // Its text has been counted, but an array is many times as large, and jsonb can be hundreds of times.
                 self.count_nodes(value.footprint().saturating_sub(literal.footprint()) / NODE_BYTES)?;
                 Expr::Constant(value)
@@ -501,8 +515,13 @@ impl<'run> Compiler<'run> {
         Ok(Typed::new(self.convert(typed, of, CastContext::Implicit)?, of))
     }
 
-    fn fit(&mut self, expr: Expr, modifier: Modifier, context: CastContext) -> Result<Expr> {
-        if modifier == Modifier::None { Ok(expr) } else { self.fold(Expr::Fit(modifier, context, Box::new(expr))) }
+    /// `expr` is already of type `of`.
+    fn fit(&mut self, expr: Expr, of: Type, modifier: Modifier, context: CastContext) -> Result<Expr> {
+        let fitted = match modifier.plain() {
+            Modifier::None => expr,
+            plain => self.fold(Expr::Fit(plain, context, Box::new(expr)))?,
+        };
+        self.constrained(fitted, of, modifier)
     }
 
     /// An operation that fails is left for run time. See [`constants`].

@@ -183,6 +183,7 @@ impl Compiler<'_> {
 
     /// `(a, b) < (c, d)` is `a < c OR a = c AND b < d`, and each arm of that is a range of keys.
     fn compare_rows(&mut self, operator: &str, left: &[Written], right: &[Written]) -> Result<Expr> {
+        let (left, right) = (self.without_stars(left)?, self.without_stars(right)?);
         if left.len() != right.len() || left.is_empty() {
             return Err(syntax_error("unequal number of entries in row expressions").into());
         }

@@ -53,6 +53,12 @@ impl Compiler<'_> {
                         Output { name, item: Item::Written(field) }
                     }));
                 }
+                tree::Item::FieldsOf(row) => {
+                    outputs.extend(self.fields_named(row)?.into_iter().map(|name| {
+                        let field = Written::Field(Box::new(row.clone()), name.clone());
+                        Output { name, item: Item::Written(field) }
+                    }));
+                }
                 tree::Item::One { expr, alias } => {
                     let name = alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| "?column?".to_owned());
                     outputs.push(Output { name, item: self.as_item(expr) });
@@ -165,7 +171,9 @@ pub fn default_name(written: &Written) -> Option<String> {
 /// The name of an expression that has no firm one.
 fn fallback_name(written: &Written) -> Option<String> {
     match written {
-        Written::Cast(_, to) => resolve_type(to).ok().map(|(of, _)| of.short_name().to_owned()),
+        Written::Cast(_, to) => {
+            Some(resolve_type(to).map_or_else(|_| to.as_table().name, |(of, _)| of.short_name().to_owned()))
+        }
         Written::Case { .. } => Some("case".to_owned()),
         Written::Element { array, .. } | Written::Slice { array, .. } => fallback_name(array),
         _ => None,
@@ -183,9 +191,11 @@ fn firm_name(written: &Written) -> Option<String> {
         Written::Element { array, .. } | Written::Slice { array, .. } => firm_name(array),
         Written::Array(_) | Written::ArrayOf(_) => Some("array".to_owned()),
         Written::Exists(_) => Some("exists".to_owned()),
+        Written::Row(_) => Some("row".to_owned()),
+        Written::Star(name) => Some(Name::of_table(name).name),
         Written::Scalar(select) => match select.items.first()? {
             tree::Item::One { expr, alias } => alias.clone().or_else(|| default_name(expr)),
-            tree::Item::All(_) | tree::Item::Fields(_) => None,
+            tree::Item::All(_) | tree::Item::Fields(_) | tree::Item::FieldsOf(_) => None,
         },
         _ => None,
     }

@@ -1,14 +1,15 @@
 //! Compiles a function: its arguments and results, and its body if that is plain SQL.
 
+use super::row_value::shape_of;
 use tidemark_base::Access;
-use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type, Value};
+use tidemark_value::{Cast, CastContext, SqlError, Type, Value};
 
 use super::step::{Body, Returns, plain_target};
-use super::variable::{Kind, Place};
+use super::variable::Place;
 use super::{Compiler, spend_on_parsing};
 use crate::catalog::{Dependency, Function, Language, Privilege, own_name, signature};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
-use crate::plan::{Data, Expr, Head, Routine, Rows, RowsAllowed, Step, Target, Unit};
+use crate::plan::{Data, Expr, Head, Routine, Rows, RowsAllowed, Step, Unit};
 use crate::role::Requirement;
 use crate::sampling::Oracle;
 use crate::syntax::tree::Statement;
@@ -37,6 +38,7 @@ pub fn compile_function<'run>(
     if !function.volatile && (unit.writes || unit.locks_rows) {
         return Err(unsupported("a write in a function that is not VOLATILE", "Leave out STABLE and IMMUTABLE.").into());
     }
+    let shape = shape_of(results.iter().map(|place| &place.column));
     let results = results.iter().map(|place| place.slot).collect();
     Ok(Routine {
         title: title(function),
@@ -48,6 +50,7 @@ pub fn compile_function<'run>(
         returns_set: function.returns_set,
         calls_lazily,
         results,
+        shape,
         body,
         unit,
     })
@@ -66,6 +69,7 @@ pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<D
         returns_set: true,
         calls_lazily: false,
         results: vec![],
+        shape: Default::default(),
         body: vec![Step::Fail(error)],
         unit,
     }
@@ -82,34 +86,27 @@ impl Compiler<'_> {
     fn function(&mut self, function: &Function) -> Result<(Vec<Place>, Vec<Step>)> {
         let sql = function.language == Language::Sql;
         let mut next_input = self.allocate(function.inputs().count());
-        let mut outputs = Vec::new();
+        let (mut outputs, mut steps) = (Vec::new(), Vec::new());
         for argument in &function.arguments {
-            let mut place = self.place(argument.name.as_deref().unwrap_or_default(), argument.of, Modifier::None);
+            let mut place = self.place(argument.name.as_deref().unwrap_or_default(), argument.of, argument.modifier());
             if argument.input {
                 self.argument_default(argument)?;
                 (place.slot, next_input) = (next_input, next_input + 1);
+                if argument.domain.is_some() {
+                    steps.push(Step::Assign(self.target(&place, argument.of)?, Expr::Slot(place.slot)));
+                }
             }
             if argument.input || !sql {
                 self.parameters.push((place.slot, argument.of));
-                self.declare(&place.column.name, Some(own_name(&function.name)), Kind::Scalar(place.clone()));
+                self.declare(&place.column.name, Some(own_name(&function.name)), place.clone().into_kind());
             }
             outputs.extend(argument.output.then_some(place));
         }
         let mut returns = Returns::Outputs;
         if outputs.is_empty() || sql {
-            // A row of a table is rounded and cut to fit its columns, which a plain result is not.
-            let table = function.returned_table.as_ref().map(|name| self.catalog.table(name)).transpose()?.flatten();
-            let place = |(index, (name, of)): (usize, &(Option<String>, Type))| {
-                let modifier = table
-                    .as_ref()
-                    .and_then(|table| table.visible_columns().nth(index))
-                    .map_or(Modifier::None, |(_, column)| column.modifier);
-                self.place(name.as_deref().unwrap_or_default(), *of, modifier)
-            };
-            outputs = function.results.iter().enumerate().map(place).collect();
+            outputs = function.outputs().iter().map(|it| self.place(&it.name, it.of, it.modifier)).collect();
             returns = if outputs[0].column.of == Type::Void { Returns::Nothing } else { Returns::Value };
         }
-        let mut steps = Vec::new();
         // In PostgreSQL, a void function gives an empty string if it is in PL/pgSQL, and NULL if it is in SQL.
         if returns == Returns::Nothing && !sql {
             steps.push(Step::Assign(plain_target(outputs[0].slot), Expr::Constant(Value::VOID)));
@@ -126,8 +123,17 @@ impl Compiler<'_> {
     /// Runs each statement. The rows of the last are the result, which goes to `results` unless it is void.
     fn sql_body(&mut self, function: &Function, results: &[Place]) -> Result<Vec<Step>> {
         self.columns_win = true;
-        let unused = self.allocate(1);
-        let types: Vec<_> = results.iter().map(|place| place.column.of).collect();
+        let (found, unused) = (self.allocate(1), self.allocate(1));
+        let whole = if let [only] = results
+            && only.column.of.is_row()
+        {
+            Some(only)
+        } else {
+            None
+        };
+        let mut fields =
+            whole.and_then(|it| Some(it.fields(it.column.of.shape()?))).unwrap_or_else(|| results.to_vec());
+        let types: Vec<_> = fields.iter().map(|place| place.column.of).filter(|&of| of != Type::record()).collect();
         let texts: Vec<_> = scan::statements(&function.body).collect();
         let (mut all, mut last_columns) = (Vec::new(), None);
         for (index, text) in texts.iter().enumerate() {
@@ -138,14 +144,7 @@ impl Compiler<'_> {
             let (statement, columns) = self.statement(&data, if index + 1 == texts.len() { &types } else { &[] })?;
             self.ends_in_query_with_calls =
                 matches!(statement, Data::Select(_)) && self.uses.calls + self.volatile_calls > calls;
-            all.push(Rows {
-                statement,
-                lacks_record: None,
-                targets: vec![],
-                shape: None,
-                found: unused,
-                row_count: unused,
-            });
+            all.push(Rows { statement, lacks_record: None, targets: vec![], shape: None, found, row_count: unused });
             last_columns = columns;
         }
         let run = |rows| Step::Run(Box::new(rows), RowsAllowed::Any);
@@ -158,12 +157,22 @@ impl Compiler<'_> {
                 format!("return type mismatch in function \"{}\"", function.name),
             ))
         };
-        let columns = last_columns.filter(|columns| columns.len() == results.len()).ok_or_else(mismatch)?;
+        let columns = last_columns.ok_or_else(mismatch)?;
+        match (whole, &columns[..]) {
+            (Some(whole), [only]) if Cast::resolve(only.of, whole.column.of, CastContext::Implicit).is_some() => {
+                fields = results.to_vec()
+            }
+            (Some(whole), _) if whole.column.of == Type::record() => fields = whole.fields(&shape_of(&columns)),
+            _ => {}
+        }
+        if columns.len() != fields.len() {
+            return Err(mismatch());
+        }
         let mut last = all.pop().ok_or_else(mismatch)?;
-        for (column, place) in columns.iter().zip(results) {
-            let cast = Cast::resolve(column.of, place.column.of, CastContext::Assignment).ok_or_else(mismatch)?;
+        for (column, place) in columns.iter().zip(&fields) {
+            Cast::resolve(column.of, place.column.of, CastContext::Assignment).ok_or_else(mismatch)?;
             self.note_conversion(column.of, place.column.of);
-            last.targets.push(Target { cast: Some(cast), modifier: place.column.modifier, ..plain_target(place.slot) });
+            last.targets.push(self.target(place, column.of)?);
         }
         let last = match function.returns_set {
             false => run(last),
@@ -172,7 +181,12 @@ impl Compiler<'_> {
                 Step::Loop { label: 0, head: Box::new(Head::Rows(Box::new(last))), body }
             }
         };
-        Ok(all.into_iter().map(run).chain([last]).collect())
+        // Without a row the result is NULL, and not a row of NULLs.
+        let clear = |whole: &Place| Step::If {
+            arms: vec![(Expr::Slot(found), vec![])],
+            otherwise: vec![Step::Assign(plain_target(whole.slot), Expr::NULL)],
+        };
+        Ok(all.into_iter().map(run).chain([last]).chain(whole.map(clear)).collect())
     }
 }
 

@@ -1,5 +1,5 @@
-//! Rows of several values that are compared with the rows of a subquery. No value can hold a row, so these forms are
-//! taken apart into their fields.
+//! Rows of several values that are compared with the rows of a subquery. These forms are
+//! taken apart into their fields, so that they can become seeks.
 
 use std::sync::Arc;
 
@@ -60,6 +60,7 @@ impl Compiler<'_> {
 
     /// `(a, b) IS DISTINCT FROM (c, d)`.
     pub fn rows_differ(&mut self, left: &[Written], right: &[Written]) -> Result<Expr> {
+        let (left, right) = (self.without_stars(left)?, self.without_stars(right)?);
         if left.len() != right.len() {
             return Err(syntax_error("unequal number of entries in row expressions").into());
         }
@@ -67,7 +68,7 @@ impl Compiler<'_> {
             let (left, right) = (self.expr(left)?, self.expr(right)?);
             Ok(Expr::Not(Box::new(Expr::Same(self.comparable(left, right)?.0))))
         };
-        left.iter().zip(right).map(differs).collect::<Result<_>>().map(Expr::Or)
+        left.iter().zip(&*right).map(differs).collect::<Result<_>>().map(Expr::Or)
     }
 
     fn is_owner(&self, slot: Slot) -> bool {

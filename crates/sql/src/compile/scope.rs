@@ -169,9 +169,7 @@ impl Compiler<'_> {
             (None, Some(variable)) => variable.inspect(|_| self.note_record(name)),
             (None, None) => Err(match &name.qualifier {
                 Some(table) if self.find_relation(table).is_none() => missing_relation(table),
-                None if self.find_relation(&name.name).is_some() => {
-                    crate::error::unsupported("a whole row as a value", "Name its columns.")
-                }
+
                 _ if SYSTEM_COLUMNS.contains(&name.name.as_str()) => {
                     let hint = "Use the primary key and _version.";
                     crate::error::unsupported(format!("the system column {}", name.name), hint)
@@ -314,7 +312,7 @@ fn ambiguous_table(name: &str) -> SqlError {
     fail(sqlstate::AMBIGUOUS_ALIAS, format!("table reference \"{}\" is ambiguous", Name::of_table(name)))
 }
 
-fn missing_relation(name: &str) -> SqlError {
+pub fn missing_relation(name: &str) -> SqlError {
     let name = Name::of_table(name);
     fail(sqlstate::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
 }

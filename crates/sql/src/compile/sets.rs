@@ -3,6 +3,8 @@
 //! Each call gets slots for its row, and the expressions around it read those. As in PostgreSQL, the calls of one list
 //! advance together until the longest ends, and a call in another's arguments is expanded first.
 
+use super::row_value::{row_of, shape_of};
+use tidemark_value::Type;
 use tidemark_value::is_set_function;
 
 use super::scope::Relation;
@@ -24,12 +26,22 @@ pub struct Sets {
     known: Vec<(Call, usize, Relation)>,
     /// How many levels the expression that is being compiled has used.
     levels_used: usize,
+    /// Whether the columns of a call are used as one row. It could not be told from the NULLs after its set has ended.
+    has_whole_rows: bool,
 }
 
 impl Sets {
     pub fn take(&mut self) -> Vec<Vec<SetCall>> {
         self.known.clear();
+        self.has_whole_rows = false;
         std::mem::take(&mut self.levels)
+    }
+
+    fn require_no_padded_row(&self) -> Result {
+        match self.has_whole_rows && self.levels.iter().any(|calls| calls.len() > 1) {
+            true => Err(unsupported("a function's rows as values beside another set", "Call it in FROM.").into()),
+            false => Ok(()),
+        }
     }
 }
 
@@ -51,21 +63,28 @@ impl Compiler<'_> {
         Ok(compiled)
     }
 
-    /// A call that returns a set of single values.
+    /// A call that returns a set. Several columns become one row.
     pub fn set_value(&mut self, call: &Call) -> Result<Typed> {
         let row = self.set_call(call)?;
-        let [column] = &row.columns[..] else {
-            return Err(unsupported("a row as a value", &format!("Write ({}(...)).*.", call.name)).into());
-        };
-        Ok(Typed::new(Expr::Slot(row.first), column.of))
+        if let [column] = &row.columns[..] {
+            return Ok(Typed { expr: Expr::Slot(row.first), of: column.of, modifier: column.modifier });
+        }
+        self.scope().sets.has_whole_rows = true;
+        self.scope().sets.require_no_padded_row()?;
+        Ok(Typed::new(row_of(Type::record(), &shape_of(&row.columns), row.slots().map(Expr::Slot)), Type::record()))
     }
 
     /// `(row).field`.
     pub fn field(&mut self, row: &Written, field: &str) -> Result<Typed> {
         let missing = || fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{field}\" not found in the row"));
         match row {
-            Written::Call(call) => {
+            Written::Call(call) if self.allows_sets() && self.gives_rows(call)? => {
                 let row = self.set_call(call)?;
+                if let [only] = &row.columns[..]
+                    && only.of.is_row()
+                {
+                    return self.field_value(Typed::new(Expr::Slot(row.first), only.of), field);
+                }
                 let index = row.columns.iter().position(|column| column.name == field).ok_or_else(missing)?;
                 Ok(Typed::new(Expr::Slot(row.first + index), row.columns[index].of))
             }
@@ -73,9 +92,11 @@ impl Compiler<'_> {
                 let spread = Name { name: format!("{}{FIELD_SEPARATOR}{field}", name.name), ..name.clone() };
                 match self.find_column(&spread)? {
                     Some(path) => Ok(self.column(path)),
-                    None if self.find_column(name)?.is_some() => {
-                        let message = format!("column notation .{field} applied to a value that is not a row");
-                        Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into())
+                    None if self.find_column(name)?.is_some()
+                        || !self.is_record(name) && self.variable_value(name).is_some() =>
+                    {
+                        let row = self.name(name)?;
+                        self.field_value(row, field)
                     }
                     None => {
                         let table =
@@ -84,12 +105,28 @@ impl Compiler<'_> {
                     }
                 }
             }
-            _ => Err(unsupported("a field of this kind of value", "Name a column.").into()),
+            Written::Star(table) => Ok(self.name(&Name { qualifier: Some(table.clone()), name: field.to_owned() })?),
+            _ => {
+                let row = self.expr(row)?;
+                self.field_value(row, field)
+            }
         }
+    }
+
+    /// Whether it may return a set, or have several output arguments.
+    fn gives_rows(&mut self, call: &Call) -> Result<bool> {
+        let has_columns =
+            self.catalog.functions_written_as(&call.name)?.iter().any(|it| it.returns_set || it.outputs().len() > 1);
+        Ok(has_columns
+            || matches!(call.name.name.as_str(), "unnest" | "pg_get_keywords" | "changes")
+            || is_set_function(&call.name.name))
     }
 
     /// The names of the columns of a call. It is compiled only to find them, so no set is added to the query.
     pub fn columns_of_call(&mut self, call: &Call) -> Result<Vec<String>> {
+        if !self.gives_rows(call)? {
+            return self.fields_named(&Written::Call(Box::new(call.clone())));
+        }
         let scope = self.scope();
         let before = (std::mem::take(&mut scope.sets), scope.clause.take(), scope.ungrouped.take());
         let aggregates = scope.aggregates.len();
@@ -98,10 +135,13 @@ impl Compiler<'_> {
         let scope = self.scope();
         (scope.sets, scope.clause, scope.ungrouped) = before;
         scope.aggregates.truncate(aggregates);
-        Ok(row.columns.into_iter().map(|column| column.name).collect())
+        Ok(match &row.columns[..] {
+            [only] if let Some(shape) = only.of.shape() => shape.iter().map(|field| field.name.clone()).collect(),
+            all => all.iter().map(|column| column.name.clone()).collect(),
+        })
     }
 
-    /// No value can hold a row. So a subquery in `FROM` gives each field of a built-in's row as a column of its own,
+    /// A row of no type has no fields that can be named. So a subquery in `FROM` gives each field of a built-in's row as a column of its own,
     /// which only [`Self::field`] finds. JDBC reads a table's primary key through such a row.
     pub fn spread_rows(&mut self, items: &[Item]) -> Result<Option<Vec<Item>>> {
         let is_set = |item: &Item| matches!(item, Item::One { expr: Written::Call(call), .. } if is_set_function(&call.name.name));
@@ -127,7 +167,7 @@ impl Compiler<'_> {
     }
 
     fn set_call(&mut self, call: &Call) -> Result<Relation> {
-        let is_plain = call.named.is_empty() && !call.distinct && call.filter.is_none() && call.order_by.is_empty();
+        let is_plain = !call.distinct && call.filter.is_none() && call.order_by.is_empty();
         if !self.allows_sets() || !is_plain || call.star {
             let hint = format!("Write SELECT * FROM {}(...).", call.name);
             return Err(unsupported(format!("this use of the rows of {}", call.name), &hint).into());
@@ -142,7 +182,8 @@ impl Compiler<'_> {
         let used_beside = std::mem::take(&mut sets.levels_used);
         let volatile_calls = self.volatile_calls;
         let arguments = self.exprs(self.passed(&call.arguments))?;
-        let (mut generator, arguments, columns) = self.generator(&call.name, &call.name.name, arguments)?;
+        let (mut generator, arguments, columns) =
+            self.generator(&call.name, &call.name.name, arguments, &call.named)?;
         if let Generator::Routine { is_listed, .. } = &mut generator {
             *is_listed = true;
         }
@@ -156,6 +197,7 @@ impl Compiler<'_> {
             sets.levels.push(vec![]);
         }
         sets.levels[level].push(SetCall { generator, arguments, row: row.slots() });
+        sets.require_no_padded_row()?;
         sets.known.extend(is_shared.then(|| (call.clone(), level, row.clone())));
         Ok(row)
     }

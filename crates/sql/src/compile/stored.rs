@@ -36,6 +36,12 @@ pub enum Binding {
     Result(Type, Modifier),
     /// The type of an argument, where a wider one could give another result.
     Width(Type),
+    /// A user's type that is named, by its OID.
+    Type(u32),
+    /// A string that has turned out to be a label of an enum, by its rank.
+    Label(i64),
+    /// A field of a row, by its place.
+    Field(usize, Type),
 }
 
 /// Where a text stands, which decides the names that it can use.
@@ -45,8 +51,18 @@ pub enum Setting {
     Query(Box<View>),
     /// As a default.
     Value,
+    /// As a default of this user's type, as which a bare literal is read.
+    ValueOf(Type),
     /// As a condition on a row of this table.
     Row(Arc<Table>),
+    /// As a check of a domain over this type.
+    Domain(Type),
+}
+
+impl Setting {
+    pub fn default_of(of: Type) -> Self {
+        if of.user().is_some() { Self::ValueOf(of) } else { Self::Value }
+    }
 }
 
 #[derive(Clone, PartialEq)]
@@ -162,9 +178,13 @@ impl Compiler<'_> {
 
     /// The latest string with this `text` has turned out to name a relation.
     pub fn bind_string(&mut self, text: &str, serial: u32) {
+        self.rebind_string(text, Binding::Relation(serial));
+    }
+
+    pub fn rebind_string(&mut self, text: &str, meant: Binding) {
         let is_it = |binding: &&mut Binding| matches!(binding, Binding::Text(other) if other == text);
         if let Some(binding) = self.bindings.iter_mut().flatten().rev().find(is_it) {
-            *binding = Binding::Relation(serial);
+            *binding = meant;
         }
     }
 
@@ -188,14 +208,21 @@ impl Compiler<'_> {
                 }
                 return Ok(());
             }
-            Setting::Value => vec![],
+            Setting::Domain(of) => {
+                let slot = self.allocate(1);
+                return self.under_search_path(search_path, |it| it.domain_condition(source, slot, *of).map(drop));
+            }
+            Setting::Value | Setting::ValueOf(_) => vec![],
             Setting::Row(table) => vec![self.table_relation(table, None)?],
         };
         super::spend_on_parsing(source, self.catalog.access)?;
         let written = parse_expression(source)?;
         let clause = if relations.is_empty() { "DEFAULT expressions" } else { "check constraints" };
         self.isolated(relations, clause, |compiler| {
-            compiler.under_search_path(search_path, |compiler| compiler.expr(&written).map(drop))
+            compiler.under_search_path(search_path, |compiler| {
+                let typed = compiler.expr(&written)?;
+                if let Setting::ValueOf(of) = setting { compiler.settle(typed, Some(*of)).map(drop) } else { Ok(()) }
+            })
         })
     }
 }

@@ -4,6 +4,10 @@
 //! shape that a record is given has slots of its own, and a field means that of the shape last given in the text. The
 //! record's own slot holds the number of the shape that it has at run time, and reading a field checks that they agree.
 
+use super::row_value::{field_of, row_of, shape_of};
+use crate::error::Result;
+use crate::plan::Target;
+use tidemark_value::{Cast, CastContext, Shape};
 use tidemark_value::{Modifier, Type};
 
 use super::{Compiler, Typed};
@@ -28,8 +32,8 @@ pub struct Variable {
 #[derive(Clone)]
 pub enum Kind {
     Scalar(Place),
-    /// Of a table's row type.
-    Row(Vec<Place>),
+    /// Of a composite type: the whole, and its fields, which share its slot.
+    Row(Place, Vec<Place>),
     Record {
         slot: Slot,
         shapes: Vec<Vec<Place>>,
@@ -44,6 +48,8 @@ pub struct Place {
     pub column: Column,
     pub constant: bool,
     pub not_null: bool,
+    /// Set if it is a field of the row in the slot: its place, in a row of this shape.
+    pub field: Option<(usize, Shape)>,
 }
 
 /// Where each column of a row goes. For a record, also its slot and the number of its new shape.
@@ -61,14 +67,51 @@ impl Variable {
 
 impl Place {
     pub fn value(&self) -> Typed {
-        Typed { expr: Expr::Slot(self.slot), of: self.column.of, modifier: self.column.modifier }
+        let (whole, of) = (Expr::Slot(self.slot), self.column.of);
+        let expr = match self.field {
+            Some((at, _)) => field_of(whole, Type::record(), at, of),
+            None => whole,
+        };
+        Typed { expr, of, modifier: self.column.modifier }
+    }
+
+    /// Those of the row that it holds.
+    pub fn fields(&self, shape: &Shape) -> Vec<Self> {
+        let place = |(at, field): (usize, &tidemark_value::Field)| Self {
+            column: Column { modifier: field.modifier, ..Column::new(&field.name, field.of) },
+            not_null: false,
+            field: Some((at, shape.clone())),
+            ..self.clone()
+        };
+        shape.iter().enumerate().map(place).collect()
+    }
+
+    /// As a variable.
+    pub fn into_kind(self) -> Kind {
+        match self.column.of.shape() {
+            Some(shape) => Kind::Row(self.clone(), self.fields(shape)),
+            None => Kind::Scalar(self),
+        }
     }
 }
 
 impl Compiler<'_> {
     pub fn place(&mut self, name: &str, of: Type, modifier: Modifier) -> Place {
         let column = Column { modifier, ..Column::new(name, of) };
-        Place { slot: self.allocate(1), column, constant: false, not_null: false }
+        Place { slot: self.allocate(1), column, constant: false, not_null: false, field: None }
+    }
+
+    /// For values of type `from`.
+    pub fn target(&mut self, place: &Place, from: Type) -> Result<Target> {
+        let Column { name, of, modifier, .. } = &place.column;
+        Ok(Target {
+            slot: place.slot,
+            cast: Cast::resolve(from, *of, CastContext::Procedural).filter(|cast| !cast.is_identity()),
+            modifier: modifier.plain(),
+            not_null: place.not_null.then(|| name.clone()),
+            field: place.field.clone(),
+            check: self.domain_check(*of, *modifier)?.map(Box::new),
+        })
     }
 
     pub fn declare(&mut self, name: &str, label: Option<&str>, kind: Kind) {
@@ -78,6 +121,9 @@ impl Compiler<'_> {
     /// None if no variable has this name.
     pub fn variable_value(&self, name: &Name) -> Option<Checked<Typed>> {
         let (index, field) = self.find_variable(name)?;
+        if let (Kind::Record { slot, shapes, .. }, None) = (&self.variables[index].kind, field) {
+            return Some(Ok(whole_record(*slot, shapes, &name.name)));
+        }
         Some(self.place_in(index, field).map(|place| match self.variables[index].kind {
             Kind::Record { slot, current: Some(shape), .. } => {
                 let name = &self.variables[index].name;
@@ -173,6 +219,7 @@ impl Compiler<'_> {
             _ => return Ok((targets.iter().map(|name| self.assignable(name)).collect::<Checked<_>>()?, None)),
         };
         let Kind::Record { slot, shapes, .. } = &mut self.variables[record].kind else {
+            self.assignable(&targets[0])?;
             return Ok((self.fields(record)?.to_vec(), None));
         };
         if shapes.len() == SHAPES_MAX {
@@ -204,8 +251,10 @@ impl Compiler<'_> {
     fn place_in(&self, index: usize, field: Option<&str>) -> Checked<&Place> {
         let Variable { name, kind, .. } = &self.variables[index];
         match (kind, field) {
-            (Kind::Scalar(place), _) => Ok(place),
-            (_, None) => Err(unsupported(format!("the whole record \"{name}\" as a value"), "Name its fields.")),
+            (Kind::Scalar(place), _) | (Kind::Row(place, _), None) => Ok(place),
+            (_, None) => {
+                Err(unsupported(format!("this use of the record \"{name}\""), "Declare it with a composite type."))
+            }
             (_, Some(field)) => (self.fields(index)?.iter().find(|place| place.column.name == field))
                 .ok_or_else(|| fail(sqlstate::UNDEFINED_COLUMN, format!("record \"{name}\" has no field \"{field}\""))),
         }
@@ -213,7 +262,7 @@ impl Compiler<'_> {
 
     fn fields(&self, index: usize) -> Checked<&[Place]> {
         match &self.variables[index].kind {
-            Kind::Row(fields) => Ok(fields),
+            Kind::Row(_, fields) => Ok(fields),
             Kind::Record { shapes, current: Some(shape), .. } => Ok(&shapes[*shape]),
             _ => Err(unassigned(&self.variables[index].name)),
         }
@@ -231,6 +280,22 @@ fn guarded(place: &Place, (record, name): (Slot, &str), shape: usize, if_unset: 
         Expr::Fail(several_shapes(name)),
     ];
     Typed { expr: Expr::Case(parts), ..place.value() }
+}
+
+/// The row that the record with this `slot` has, in whichever of its latest `shapes`.
+fn whole_record(slot: Slot, shapes: &[Vec<Place>], name: &str) -> Typed {
+    let holds = |value: Expr| Expr::Same(Box::new([Expr::Slot(slot), value]));
+    let mut parts = vec![holds(Expr::NULL), Expr::NULL];
+    for (number, places) in shapes.iter().enumerate().rev().take(OTHER_SHAPES_MAX) {
+        let row = row_of(
+            Type::record(),
+            &shape_of(places.iter().map(|it| &it.column)),
+            places.iter().map(|it| it.value().expr),
+        );
+        parts.extend([holds(Expr::Constant((number as i64).into())), row]);
+    }
+    parts.push(Expr::Fail(several_shapes(name)));
+    Typed::new(Expr::Case(parts), Type::record())
 }
 
 fn several_shapes(record: &str) -> SqlError {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use tidemark_value::Modifier;
 
 use tidemark_base::Access;
 use tidemark_value::{CastContext, Type};
@@ -111,6 +112,16 @@ impl Compiler<'_> {
     }
 
     pub fn insert(&mut self, written: &tree::Insert) -> Result<(Write, Vec<Column>)> {
+        if let InsertRows::Values(rows) = &written.rows
+            && rows.iter().flatten().any(|it| matches!(it, Written::Star(_)))
+        {
+            let rows = rows.iter().map(|row| Ok(self.without_stars(row)?.into_owned())).collect::<Result<Vec<_>>>()?;
+            if rows.iter().any(|row| row.len() != rows[0].len()) {
+                return Err(syntax_error("VALUES lists must all be the same length").into());
+            }
+            return self.insert(&tree::Insert { rows: InsertRows::Values(rows), ..written.clone() });
+        }
+        self.is_copying = written.rows == InsertRows::Parameters;
         let table = Self::with_retired_indexes(self.catalog.existing_table(&written.target.table)?);
         let mark = self.outlines.mark();
         let mut columns =
@@ -226,7 +237,7 @@ impl Compiler<'_> {
         insert: &mut Insert,
     ) -> Result<usize> {
         let types: Vec<_> = targets.iter().map(|column| column.of).collect();
-        let (first, given): (Slot, Vec<Type>) = match rows {
+        let (first, given): (Slot, Vec<(Type, Modifier)>) = match rows {
             InsertRows::Values(rows) => {
                 self.scopes.push(Scope::new(vec![], "VALUES"));
                 for row in rows {
@@ -240,7 +251,7 @@ impl Compiler<'_> {
                 let (select, columns) = self.select(select, &types)?;
                 let first = self.allocate(columns.len());
                 insert.query = Some((Box::new(select), first));
-                (first, columns.iter().map(|column| column.of).collect())
+                (first, columns.iter().map(|column| (column.of, column.modifier)).collect())
             }
             InsertRows::Parameters => {
                 // The rows were decoded before now, perhaps for a table that has since been replaced.
@@ -250,13 +261,12 @@ impl Compiler<'_> {
                 }
                 self.parameters = types.iter().copied().enumerate().collect();
                 self.unit.frame_slots = types.len();
-                (0, types)
+                (0, types.into_iter().map(|of| (of, Modifier::None)).collect())
             }
         };
-        let row = (first..)
-            .zip(&given)
-            .zip(targets)
-            .map(|((slot, &of), column)| self.store(Typed::new(Expr::Slot(slot), of), column));
+        let row = (first..).zip(&given).zip(targets).map(|((slot, &(of, modifier)), column)| {
+            self.store(Typed { expr: Expr::Slot(slot), of, modifier }, column)
+        });
         insert.rows.push(row.collect::<Result<_>>()?);
         Ok(given.len())
     }
@@ -381,12 +391,23 @@ impl Compiler<'_> {
         if *written == Written::Default {
             return self.default(table, column);
         }
-        let typed = self.expr(written)?;
+        let typed = match (written, column.of.shape()) {
+            (Written::Row(fields), Some(shape)) => {
+                Typed::new(self.cast_row(fields, column.of, shape, CastContext::Assignment)?, column.of)
+            }
+            _ => self.expr(written)?,
+        };
         self.store(typed, column)
     }
 
     pub fn default(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
-        let Some(source) = &column.default else { return Ok(Expr::NULL) };
+        let Some(source) = &column.default else {
+            if column.generation.is_some() || !matches!(column.modifier, Modifier::Domain(_)) {
+                return Ok(Expr::NULL);
+            }
+            let default = self.domain_default(column.of, column.modifier)?;
+            return self.store(default, column);
+        };
         let written = parse_expression(source)?;
         self.isolated(vec![], "DEFAULT expressions", |compiler| {
             let was_in_default = std::mem::replace(&mut compiler.in_identity_default, column.identity.is_some());
@@ -412,6 +433,9 @@ impl Compiler<'_> {
     /// Converts a value for a column.
     pub fn store(&mut self, typed: Typed, column: &TableColumn) -> Result<Expr> {
         let (from, TableColumn { name, of, .. }) = (typed.of, column);
+        if matches!(column.modifier, Modifier::Domain(_)) && typed.is_of(*of, column.modifier) {
+            return Ok(typed.expr);
+        }
         let expr = self.cast(typed, *of, CastContext::Assignment)?.ok_or_else(|| {
             fail(
                 sqlstate::DATATYPE_MISMATCH,
@@ -419,7 +443,7 @@ impl Compiler<'_> {
             )
             .with_hint("You will need to rewrite or cast the expression.")
         })?;
-        self.fit(expr, column.modifier, CastContext::Assignment)
+        self.fit(expr, *of, column.modifier, CastContext::Assignment)
     }
 }
 
@@ -430,7 +454,12 @@ pub fn as_known_to(rule: &RowRule, table: &Table) -> Table {
         column.name = rule.column_names.get(at).cloned().unwrap_or_default();
         column.is_hidden = column.name.is_empty();
         // Another transaction may have widened it further. The rule is then out of date, and its statement asks for a new one.
-        column.of = rule.column_types.get(at).copied().filter(|&of| widens(column.of, of)).unwrap_or(column.of);
+        column.of = rule
+            .column_types
+            .get(at)
+            .copied()
+            .filter(|&of| of != column.of && widens(column.of, of))
+            .unwrap_or(column.of);
     }
     table
 }

@@ -10,10 +10,10 @@ use tidemark_value::{Modifier, Type, Value};
 use super::dependents::{self, Removal};
 use super::ownership::{Ownership, arrange_key, is_string, require_no_older_ids};
 use super::proof::{self, Rule};
-use super::table::{add_column, check_column_type, is_null};
+use super::table::{add_column, is_null};
 use super::texts::{self, Holder, Watch};
 use super::{Statement, alter, excuse, foreign_key, generated, index, index_form, rewrite, sequence};
-use crate::catalog::{Catalog, Check, Table, TableColumn, quoted, resolve_type};
+use crate::catalog::{Catalog, Check, Table, TableColumn, quoted};
 use crate::compile::{
     Setting, check_table, compile_check_when_absent, compile_steady_default, identity_sequence, meaning,
     writable_column,
@@ -56,7 +56,13 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
         return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
     };
     unit.assumes.check(statement.context.session.settings.as_deref())?;
-    let absent = evaluate(&[default], unit.frame_slots, statement.context, catalog.access)?.remove(0);
+    let absent = match Error::apart(evaluate(&[default], unit.frame_slots, statement.context, catalog.access))? {
+        // Its domain refuses the default, which matters only if there is a row.
+        Err(error) if error.code.as_str().starts_with("23") => {
+            return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
+        }
+        values => values?.remove(0),
+    };
     if table.has_wide_rows && !absent.is_null() {
         return Err(no_room_for_default(&table).into());
     }
@@ -153,7 +159,8 @@ pub fn change(
         }
         ColumnChange::DropExpression { .. } => table.columns[at].generation = None,
         ColumnChange::SetDefault(default) => {
-            let source = default.as_ref().filter(|source| !is_null(source));
+            let has_domain = matches!(table.columns[at].modifier, Modifier::Domain(_));
+            let source = default.as_ref().filter(|source| has_domain || !is_null(source));
             table.columns[at].default =
                 source.map(|it| texts::pin_to_table(it, &Setting::Value, &table, catalog)).transpose()?;
         }
@@ -238,9 +245,9 @@ fn set_type(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
-    let (old, (of, modifier)) = (table.clone(), resolve_type(written)?);
+    let (old, (of, modifier)) = (table.clone(), catalog.resolve_type(written)?);
     let before = &old.columns[at];
-    check_column_type(&before.name, of)?;
+    super::table::check_stored_type(&before.name, of)?;
     if let Some(reader) = generated::readers(&old, at).first() {
         let hint = format!("Drop column {reader} first, and add it again afterwards.");
         return Err(unsupported("altering the type of a column that a generated column reads", &hint).into());
@@ -257,7 +264,7 @@ fn set_type(
     if let Some(Expr::Cast(operand, written)) = before.default.as_deref().map(parse_expression).transpose()?
         && *operand == Expr::Null
         && before.modifier == Modifier::None
-        && resolve_type(&written)? == (before.of, Modifier::None)
+        && catalog.resolve_type(&written)? == (before.of, Modifier::None)
     {
         table.columns[at].default = None;
     }
@@ -283,7 +290,7 @@ fn set_type(
     }
     index_form::follow_type(&old, &mut table, at, catalog)?;
     let views = Watch::of_views(&old.name, catalog)?;
-    let is_plain = using.map_or(Ok(true), |using| is_plain_cast(using, &before.name, (of, modifier)))?;
+    let is_plain = using.map_or(Ok(true), |using| is_plain_cast(using, &before.name, (of, modifier), catalog))?;
     if !is_plain && before.generation.is_some() {
         return Err(unsupported("USING for a generated column", "Leave it out.").into());
     }
@@ -318,10 +325,10 @@ fn set_type(
 }
 
 /// Whether `using` says no more than the change of type does. Most ORMs write `USING id::bigint`.
-fn is_plain_cast(using: &str, column: &str, to: (Type, Modifier)) -> Checked<bool> {
+fn is_plain_cast(using: &str, column: &str, to: (Type, Modifier), catalog: &mut Catalog) -> Result<bool> {
     let column = Expr::Name(Name::bare(column));
     Ok(match parse_expression(using)? {
-        Expr::Cast(operand, written) => *operand == column && resolve_type(&written)? == to,
+        Expr::Cast(operand, written) => *operand == column && catalog.resolve_type(&written)? == to,
         other => other == column,
     })
 }
@@ -329,7 +336,7 @@ fn is_plain_cast(using: &str, column: &str, to: (Type, Modifier)) -> Checked<boo
 /// Whether every value of one type is a value of the other, and is stored in the same way.
 fn keeps_values((from, limit): (Type, Modifier), (to, new_limit): (Type, Modifier)) -> bool {
     widens(from, to)
-        && match (limit, new_limit) {
+        && match (if limit == new_limit { limit } else { limit.plain() }, new_limit) {
             (Modifier::Length(length), Modifier::Length(new_length)) => {
                 length <= new_length && is_string(to) || length == new_length
             }

@@ -4,6 +4,7 @@
 //! PostgreSQL records these dependencies. We find those of views, defaults and checks by compiling their [`super::texts`]. As in
 //! PostgreSQL, a function's body depends on nothing.
 
+use crate::catalog::{StoredType, uses_type};
 use std::fmt;
 use std::sync::Arc;
 
@@ -22,12 +23,14 @@ pub struct Removal {
     pub functions: Vec<Signature>,
     pub sequences: Vec<Sequence>,
     pub views: Vec<String>,
+    /// No column and no other type may be left that uses one.
+    pub types: Vec<StoredType>,
 }
 
 #[derive(PartialEq)]
 enum Dependent {
     Text(Holder),
-    /// By the table whose rows it returns.
+    /// By the type of an argument or of its result.
     Function(Signature),
     ForeignKey {
         table: String,
@@ -37,7 +40,11 @@ enum Dependent {
 
 impl Removal {
     pub fn is_empty(&self) -> bool {
-        self.tables.is_empty() && self.functions.is_empty() && self.sequences.is_empty() && self.views.is_empty()
+        self.tables.is_empty()
+            && self.functions.is_empty()
+            && self.sequences.is_empty()
+            && self.views.is_empty()
+            && self.types.is_empty()
     }
 
     /// Fails if anything else depends on these objects, unless it is to `cascade` to those.
@@ -60,6 +67,7 @@ impl Removal {
             catalog.drop_table(table)?;
         }
         self.sequences.iter().try_for_each(|dropped| sequence::remove(dropped, catalog))?;
+        self.types.iter().try_for_each(|dropped| catalog.remove_type(&dropped.name))?;
         Ok(self.views.iter().try_for_each(|name| catalog.remove_view(name))?)
     }
 
@@ -67,9 +75,13 @@ impl Removal {
     fn add_dependents(&mut self, catalog: &mut Catalog) -> Result<Vec<Dependent>> {
         let is_dropped = |name: &String| self.tables.iter().any(|table| table.name == *name);
         let mut dependents = Vec::new();
-        if !self.tables.is_empty() {
+        let types = self.tables.iter().map(|it| (it.name.clone(), it.row_type_oid()));
+        let types = Vec::from_iter(types.chain(self.types.iter().map(|it| (it.name.clone(), it.oid()))));
+        if !types.is_empty() {
             for function in catalog.all_functions()? {
-                if function.returned_table.as_ref().is_some_and(is_dropped) {
+                let has_type = function.types().any(|part| types.iter().any(|&(_, oid)| uses_type(part, oid)));
+                let is_dependent = has_type || function.returned_table.as_ref().is_some_and(is_dropped);
+                if is_dependent && !self.functions.contains(&function.signature()) {
                     self.functions.push(function.signature());
                     dependents.push(Dependent::Function(function.signature()));
                 }
@@ -84,6 +96,7 @@ impl Removal {
         let sequences = self.sequences.iter().map(|it| (it.name.clone(), Binding::Relation(it.serial)));
         let functions = self.functions.iter().map(|it| (it.name.clone(), Binding::Function(it.clone())));
         let mut dropped: Vec<_> = tables.chain(sequences).chain(functions).collect();
+        dropped.extend(types.into_iter().map(|(name, oid)| (name, Binding::Type(oid))));
         for name in &self.views {
             dropped.extend(catalog.serial_of(name)?.map(|serial| (name.clone(), Binding::Relation(serial))));
         }
@@ -97,6 +110,7 @@ impl Removal {
                     | Holder::Generation { table, .. } => is_dropped(table),
                     Holder::Argument(function, _) => self.functions.contains(function),
                     Holder::View(name) => self.views.contains(name),
+                    Holder::Domain { name, .. } => self.types.iter().any(|it| it.name == *name),
                 };
                 let is_known = dependents.contains(&Dependent::Text(holder.clone()));
                 if goes_anyway || is_known || !meaning.bindings.iter().any(|binding| bindings.contains(binding)) {
@@ -104,7 +118,8 @@ impl Removal {
                 }
                 match &holder {
                     Holder::Default { table, at, .. } => require_dispensable(&*catalog.named_table(table)?, *at)?,
-                    Holder::Check { .. } | Holder::Index { .. } | Holder::Generation { .. } => {}
+                    Holder::Check { .. } | Holder::Index { .. } | Holder::Generation { .. } | Holder::Domain { .. } => {
+                    }
                     Holder::Argument(function, _) => {
                         self.functions.push(function.clone());
                         dropped.push((function.name.clone(), Binding::Function(function.clone())));
@@ -220,6 +235,11 @@ impl Dependent {
                 let Some(rows) = catalog.table(name)? else { return Ok(()) };
                 Removal { tables: vec![rows], ..Removal::default() }.carry_out(true, catalog, &mut vec![])
             }
+            Self::Text(Holder::Domain { name, check }) => catalog.change_domain(name, |domain| match check {
+                Some(check) => domain.checks.retain(|it| it.name != *check),
+                None => domain.default = None,
+            }),
+
             Self::ForeignKey { table, name } => foreign_key::remove(table, name, catalog),
             Self::Function(_) | Self::Text(Holder::Argument(..)) => Ok(()),
         }

@@ -1,14 +1,16 @@
 //! `CREATE FUNCTION` and `DROP FUNCTION`.
 
+use super::dependents::Removal;
+use super::{Statement, excuse};
+use crate::{Error, Tag};
 use std::sync::Arc;
+use tidemark_value::Modifier;
 
 use tidemark_base::Format;
 use tidemark_value::{Type, is_aggregate, is_function};
 
 use super::texts::{self, Holder, Watch};
-use crate::catalog::{
-    Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, resolve_type, search_path,
-};
+use crate::catalog::{Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, search_path};
 use crate::compile::{Binding, Setting, calls_in_argument_default, compile_function, literals_of_argument};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
@@ -24,16 +26,22 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         "sql" => Language::Sql,
         other => return Err(unsupported(format!("language {other:.63}"), "Use plpgsql or sql.").into()),
     };
-    let (mut arguments, path) = (arguments(written)?, search_path(catalog.access));
+    let (mut arguments, path) = (arguments(written, catalog)?, search_path(catalog.access));
     for source in arguments.iter_mut().filter_map(|argument| argument.default.as_mut()) {
         *source = texts::pin(source, &Setting::Value, path.as_deref(), None, catalog)?;
     }
     let table = returned_table(written.returns.as_ref().filter(|_| arguments.iter().all(|one| !one.output)), catalog)?;
+    let returned = written.returns.as_ref().map(|it| catalog.resolve_type(it)).transpose()?;
     let results = match &table {
         Some(table) => table.as_results(),
-        None => results(written.returns.as_ref(), &arguments)?,
+        None => results(returned.map(|(of, _)| of), &arguments)?,
     };
+    let domain = returned.and_then(domain_of).filter(|_| arguments.iter().all(|one| !one.output));
+    if arguments.iter().map(|it| it.of).chain(results.iter().map(|it| it.1)).any(|of| of.user().is_some()) {
+        catalog.require_format_12("a row as an argument or a result")?;
+    }
     let CreateFunction { returns_set, strict, volatile, .. } = *written;
+    let returned_row = table.as_ref().map(|table| table.row_type()).transpose()?;
     let (body, returned_table) = (written.body.clone(), table.map(|table| table.name.clone()));
     let function = Function {
         name: name.to_owned(),
@@ -50,6 +58,8 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         search_path: written.search_path.clone(),
         grants: Grants::default(),
         is_revoked_from_public: false,
+        domain,
+        returned_row,
         is_immutable: written.is_immutable && catalog.access.format() >= Format::TWELVE,
         extension: None,
     };
@@ -107,6 +117,29 @@ pub fn is_builtin(name: &str) -> bool {
         || Type::from_name(name, &[]).is_ok()
 }
 
+pub fn drop_all(
+    functions: &[(Name, Option<Vec<TypeName>>)],
+    if_exists: bool,
+    cascade: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<Tag> {
+    let mut removal = Removal::default();
+    for (name, types) in functions {
+        let missing = || fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name));
+        match Error::apart(find(name, types.as_deref(), catalog))? {
+            Ok(Some(function)) => {
+                super::extension::require_no_part(&function, catalog)?;
+                removal.functions.push(function);
+            }
+            Ok(None) => excuse(if_exists, missing(), statement.notices)?,
+            // One of its types may be missing too.
+            Err(error) => excuse(if_exists && error.code == sqlstate::UNDEFINED_OBJECT, error, statement.notices)?,
+        }
+    }
+    removal.carry_out(cascade, catalog, statement.notices).map(|()| Tag::DropFunction)
+}
+
 /// The function that `DROP FUNCTION` means, if there is one.
 pub fn find(name: &Name, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<Option<Signature>> {
     let functions = catalog.functions_written_as(name)?;
@@ -117,16 +150,21 @@ pub fn find(name: &Name, types: Option<&[TypeName]>, catalog: &mut Catalog) -> R
         }
         None => Ok(all.next()),
         Some(types) => {
-            let types = types.iter().map(|written| Ok(resolve_type(written)?.0)).collect::<Checked<Vec<_>>>()?;
+            let types = types.iter().map(|written| Ok(catalog.resolve_type(written)?.0)).collect::<Result<Vec<_>>>()?;
             Ok(all.find(|function| function.inputs == types))
         }
     }
 }
 
-fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
+/// Of a modifier, a function keeps only that.
+fn domain_of((of, modifier): (Type, Modifier)) -> Option<Modifier> {
+    modifier.domain(of).map(|_| modifier)
+}
+
+fn arguments(function: &CreateFunction, catalog: &mut Catalog) -> Result<Vec<Argument>> {
     if function.arguments.len() > ARGUMENTS_MAX {
         let message = format!("functions cannot have more than {ARGUMENTS_MAX} arguments");
-        return Err(fail(sqlstate::TOO_MANY_ARGUMENTS, message));
+        return Err(fail(sqlstate::TOO_MANY_ARGUMENTS, message).into());
     }
     let mut arguments: Vec<Argument> = Vec::new();
     for written in &function.arguments {
@@ -136,20 +174,25 @@ fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
                 |other: &Argument| function.language == "sql" && other.input != input && other.output != output;
             if arguments.iter().any(|other| other.name == written.name && !may_share(other)) {
                 let message = format!("parameter name \"{name}\" used more than once");
-                return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, message));
+                return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, message).into());
             }
         }
         let follows_default = arguments.iter().any(|earlier| earlier.default.is_some());
         if if input { follows_default && default.is_none() } else { default.is_some() } {
             let message = "only the last input parameters can have default values";
-            return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, message));
+            return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, message).into());
+        }
+        let (of, modifier) = catalog.resolve_type(&written.type_name)?;
+        if input && of.user().is_some_and(|user| user.is_pseudo()) {
+            return Err(unsupported(format!("an argument of type {of}"), "Use a composite type, or jsonb.").into());
         }
         arguments.push(Argument {
             name: written.name.clone(),
-            of: resolve_type(&written.type_name)?.0,
+            of,
             input,
             output,
             default,
+            domain: domain_of((of, modifier)),
         });
     }
     Ok(arguments)
@@ -158,15 +201,17 @@ fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
 /// The table that a result type names, if it names no type.
 fn returned_table(returns: Option<&TypeName>, catalog: &mut Catalog) -> Result<Option<Arc<Table>>> {
     match returns {
-        Some(written) if !written.array && resolve_type(written).is_err() => {
-            let found = catalog.locate(&written.as_table())?;
-            found.map_or(Ok(None), |name| catalog.table(&name))
+        Some(written)
+            if let (Type::User(row), _) = catalog.resolve_type(written)?
+                && crate::system::is_hashed_oid(row.oid) =>
+        {
+            catalog.table(&row.name)
         }
         _ => Ok(None),
     }
 }
 
-fn results(returns: Option<&TypeName>, arguments: &[Argument]) -> Result<Vec<(Option<String>, Type)>> {
+fn results(returns: Option<Type>, arguments: &[Argument]) -> Result<Vec<(Option<String>, Type)>> {
     let mut outputs: Vec<_> = arguments.iter().filter(|one| one.output).map(|one| (one.name.clone(), one.of)).collect();
     if outputs.len() > 1 {
         for ((name, _), number) in outputs.iter_mut().zip(1..) {
@@ -179,13 +224,10 @@ fn results(returns: Option<&TypeName>, arguments: &[Argument]) -> Result<Vec<(Op
             return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, "function result type must be specified").into());
         }
         (None, _) => outputs,
-        (Some(written), [(_, only)]) if resolve_type(written)?.0 == *only => outputs,
-        (Some(written), [_, _, ..]) if written.name == "record" => outputs,
+        (Some(of), [(_, only)]) if of == *only => outputs,
+        (Some(of), [_, _, ..]) if of == Type::record() => outputs,
         (Some(_), [_, ..]) => return Err(mismatch().into()),
-        (Some(written), []) if written.name == "trigger" => {
-            return Err(unsupported("a trigger", "Write through a function.").into());
-        }
-        (Some(written), []) => vec![(None, resolve_type(written)?.0)],
+        (Some(of), []) => vec![(None, of)],
     })
 }
 

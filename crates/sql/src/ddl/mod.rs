@@ -8,6 +8,7 @@ mod column;
 mod comment;
 mod dependents;
 mod derived;
+mod domain;
 pub mod extension;
 mod foreign_key;
 mod function;
@@ -25,6 +26,7 @@ mod sequence;
 mod table;
 mod texts;
 mod unique;
+mod user_type;
 mod view;
 
 use tidemark_base::Access;
@@ -41,7 +43,7 @@ use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::setting::{LOGIN_TIME_ZONE, RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
-use crate::syntax::tree::{Name, TypeName};
+use crate::syntax::tree::Name;
 use crate::{Engine, Notice, Severity, Tag, Validation};
 pub use ownership::LOCAL_SITE;
 pub use ownership::{id_as_number, is_string};
@@ -143,37 +145,14 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         Schema::SetTextKeyRule { role, names_owners, tag } => {
             set_text_key_rule(role.as_deref(), *names_owners, statement, catalog).map(|()| *tag)
         }
+        Schema::Type(written) => user_type::run(written, statement, catalog),
         Schema::CreateFunction(written) => {
             function::create(written, statement.checks_function_bodies(), catalog).map(|()| Tag::CreateFunction)
         }
         Schema::DropFunctions { functions, if_exists, cascade } => {
-            drop_functions(functions, *if_exists, *cascade, statement, catalog)
+            function::drop_all(functions, *if_exists, *cascade, statement, catalog)
         }
     }
-}
-
-fn drop_functions(
-    functions: &[(Name, Option<Vec<TypeName>>)],
-    if_exists: bool,
-    cascade: bool,
-    statement: &mut Statement,
-    catalog: &mut Catalog,
-) -> Result<Tag> {
-    let mut removal = Removal::default();
-    for (name, types) in functions {
-        match function::find(name, types.as_deref(), catalog)? {
-            Some(function) => {
-                extension::require_no_part(&function, catalog)?;
-                removal.functions.push(function)
-            }
-            None => excuse(
-                if_exists,
-                fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name)),
-                statement.notices,
-            )?,
-        }
-    }
-    removal.carry_out(cascade, catalog, statement.notices).map(|()| Tag::DropFunction)
 }
 
 fn set_text_key_rule(

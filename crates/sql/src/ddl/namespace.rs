@@ -38,13 +38,18 @@ pub fn drop(name: &str, if_exists: bool, cascade: bool, statement: &mut Statemen
         return Err(objects_depend(&[format!("schema {name} is not empty")]).into());
     }
     contents.tables.iter().try_for_each(|table| statement.require_no_cursor(table, "drop", catalog))?;
+    let mut contents = contents;
+    let types = std::mem::take(&mut contents.types);
     contents.carry_out(true, catalog, statement.notices)?;
+    let types = types.iter().filter_map(|it| catalog.stored_type(&it.name).transpose()).collect::<Result<_>>()?;
+    super::user_type::drop_all(types, true, statement, catalog)?;
     Ok(catalog.remove_schema(name)?)
 }
 
 fn contents(schema: &str, catalog: &mut Catalog) -> Result<Removal> {
     let is_inside = |name: &str| split_name(name).0 == schema;
     Ok(Removal {
+        types: catalog.stored_types()?.into_iter().filter(|it| is_inside(&it.name)).collect(),
         tables: catalog.tables()?.into_iter().filter(|it| is_inside(&it.name)).collect(),
         sequences: catalog.sequences()?.into_iter().filter(|it| is_inside(&it.name)).collect(),
         views: catalog.views()?.into_iter().map(|view| view.name).filter(|name| is_inside(name)).collect(),

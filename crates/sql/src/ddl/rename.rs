@@ -23,6 +23,9 @@ pub fn relation(old: &str, new: &str, catalog: &mut Catalog) -> Result {
     if let Some(table) = catalog.indexed_table(old)?.filter(|table| table.name != old) {
         return index(Arc::unwrap_or_clone(table), old, new, catalog);
     }
+    if catalog.sequence(old)?.is_none() {
+        catalog.require_no_type(new)?;
+    }
     let (mut watch, mut companions) = (Watch::of_names(&[old, new], catalog)?, vec![]);
     if catalog.table(old)?.is_some() {
         companions = table(old, new, catalog)?;
@@ -90,7 +93,7 @@ pub fn constraint(mut table: Table, old: &str, new: &str, catalog: &mut Catalog)
 }
 
 /// For each place among `words` that may name the relation `old`, what would name it as `new`.
-fn relation_edits(words: &[(Range<usize>, Word)], old: &str, new: &str) -> Vec<Edit> {
+pub fn relation_edits(words: &[(Range<usize>, Word)], old: &str, new: &str) -> Vec<Edit> {
     let ((schema, name), mut edits) = (split_name(old), Vec::<Edit>::new());
     let is_dot = |at: usize| words.get(at).is_some_and(|(_, word)| *word == Word::Dot);
     for (at, (range, word)) in words.iter().enumerate() {

@@ -7,7 +7,7 @@ use tidemark_value::Type;
 
 use super::ownership::{Ownership, arrange_key};
 use super::{Statement, foreign_key, generated, index, index_form, made_up_name, sequence, texts};
-use crate::catalog::{Catalog, Check, SYSTEM_COLUMNS, Table, TableColumn, VERSION, own_name, resolve_type};
+use crate::catalog::{Catalog, Check, SYSTEM_COLUMNS, Table, TableColumn, VERSION, own_name};
 use crate::compile::{Setting, check_table};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::COLUMNS_MAX;
@@ -23,6 +23,7 @@ pub fn create(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
+    catalog.require_no_type(&name)?;
     let search_path = written.options.search_path.clone();
     let mut table = Table::new(name.clone(), catalog.new_table_id(&name)?, search_path);
     for written in &written.columns {
@@ -33,7 +34,7 @@ pub fn create(
     }
     for column in derived {
         require_new_name(&table, &column.name, catalog)?;
-        check_column_type(&column.name, column.of)?;
+        check_stored_type(&column.name, column.of)?;
         table.columns.push(column);
     }
     for at in (0..written.columns.len()).filter(|&at| written.columns[at].generator.is_none()) {
@@ -92,9 +93,11 @@ pub fn create(
 /// Appends a column to the definition, and makes its sequence if it has one.
 pub fn add_column(table: &mut Table, written: &ColumnDefinition, catalog: &mut Catalog) -> Result {
     require_new_name(table, &written.name, catalog)?;
-    let (of, modifier) = resolve_type(&written.type_name)?;
-    check_column_type(&written.name, of)?;
-    let (not_null, default) = (written.not_null, written.default.clone().filter(|source| !is_null(source)));
+    let (of, modifier) = catalog.resolve_type(&written.type_name)?;
+    check_stored_type(&written.name, of)?;
+    // It takes the place of a domain's default.
+    let is_kept = |source: &String| !is_null(source) || modifier.domain(of).is_some();
+    let (not_null, default) = (written.not_null, written.default.clone().filter(is_kept));
     table.columns.push(TableColumn { not_null, default, ..TableColumn::new(written.name.clone(), of, modifier) });
     match &written.generator {
         Some(generator) => sequence::attach(table, table.columns.len() - 1, generator, catalog),
@@ -123,9 +126,18 @@ pub fn check_column_name(name: &str, catalog: &Catalog) -> Checked<()> {
     Ok(())
 }
 
+/// The same for a table's column, or a part of a type.
+pub fn check_stored_type(name: &str, of: Type) -> Checked<()> {
+    check_column_type(name, of)?;
+    match of.user().is_some_and(|user| crate::system::is_hashed_oid(user.oid)) {
+        true => Err(unsupported("storing a value of a table's row type", "Use CREATE TYPE ... AS (...), or jsonb.")),
+        false => Ok(()),
+    }
+}
+
 pub fn check_column_type(name: &str, of: Type) -> Checked<()> {
-    if of == Type::Void {
-        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, format!("column \"{name}\" has pseudo-type void")));
+    if of == Type::Void || of.user().is_some_and(|user| user.is_pseudo()) {
+        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, format!("column \"{name}\" has pseudo-type {of}")));
     }
     if !of.is_storable() {
         return Err(unsupported(

@@ -44,6 +44,11 @@ pub enum Holder {
     },
     /// The default of the argument at this place.
     Argument(Signature, usize),
+    /// One of its checks, or else its default.
+    Domain {
+        name: String,
+        check: Option<String>,
+    },
     View(String),
 }
 
@@ -98,7 +103,11 @@ pub fn pin(
             for schema in &schemas {
                 let full = full_name(schema, &name);
                 let is_builtin = schema == "pg_catalog" && super::function::is_builtin(&name);
-                if !is_builtin && !catalog.is_taken(&full)? && catalog.functions(&full)?.is_empty() {
+                if !is_builtin
+                    && !catalog.is_taken(&full)?
+                    && catalog.functions(&full)?.is_empty()
+                    && catalog.stored_type(&full)?.is_none()
+                {
                     continue;
                 }
                 let written = format!("{}.{}", quoted(schema), quoted(&name));
@@ -185,6 +194,16 @@ impl Watch {
                 }
             }
         }
+        for stored in catalog.stored_types()? {
+            let Some(domain) = stored.domain() else { continue };
+            let texts = domain
+                .default
+                .iter()
+                .map(|it| (None, it))
+                .chain(domain.checks.iter().map(|it| (Some(&it.name), &it.source)));
+            let texts = texts.filter(|(_, source)| mentions.are_in(source));
+            holders.extend(texts.map(|(check, _)| Holder::Domain { name: stored.name.clone(), check: check.cloned() }));
+        }
         holders.extend(views(names, |source| mentions.are_in(source), catalog)?);
         Self::of(holders, catalog)
     }
@@ -233,6 +252,7 @@ impl Watch {
             | Holder::Check { table: name, .. }
             | Holder::Index { table: name, .. }
             | Holder::Generation { table: name, .. }
+            | Holder::Domain { name, .. }
             | Holder::View(name) = holder
                 && name == old
             {
@@ -306,9 +326,13 @@ impl Holder {
             search_path: path.clone(),
         };
         Ok(match self {
-            Self::Default { table, at, .. } => catalog
-                .table(table)?
-                .and_then(|table| Some(text(table.columns[*at].default.as_ref()?, Setting::Value, &table.search_path))),
+            Self::Default { table, at, .. } => catalog.table(table)?.and_then(|table| {
+                Some(text(
+                    table.columns[*at].default.as_ref()?,
+                    Setting::default_of(table.columns[*at].of),
+                    &table.search_path,
+                ))
+            }),
             Self::Check { table, name } => catalog.table(table)?.and_then(|table| {
                 let check = table.checks.iter().find(|check| check.name == *name)?;
                 Some(text(&check.source, Setting::Row(table.clone()), &table.search_path))
@@ -323,8 +347,20 @@ impl Holder {
             }),
             Self::Argument(signature, at) => {
                 let function = catalog.functions(&signature.name)?.into_iter().find(|it| it.signature() == *signature);
-                function.and_then(|it| Some(text(it.arguments.get(*at)?.default.as_ref()?, Setting::Value, &None)))
+                let argument = function.as_ref().and_then(|it| it.arguments.get(*at));
+                argument.and_then(|it| Some(text(it.default.as_ref()?, Setting::default_of(it.of), &None)))
             }
+            Self::Domain { name, check } => catalog.stored_type(name)?.and_then(|stored| {
+                let domain = stored.domain()?;
+                Some(match check {
+                    Some(check) => text(
+                        &domain.checks.iter().find(|it| it.name == *check)?.source,
+                        Setting::Domain(domain.of),
+                        &None,
+                    ),
+                    None => text(domain.default.as_ref()?, Setting::default_of(domain.of), &None),
+                })
+            }),
             Self::View(name) => catalog
                 .view(name)?
                 .map(|view| text(&view.source, Setting::Query(view.clone().into()), &view.search_path)),
@@ -347,6 +383,12 @@ impl Holder {
             Self::Argument(signature, at) => {
                 catalog.change_function(signature, |it| it.arguments[*at].default = Some(source.clone()))
             }
+            Self::Domain { name, check } => catalog.change_domain(name, |domain| {
+                match domain.checks.iter_mut().find(|it| Some(&it.name) == check.as_ref()) {
+                    Some(check) => check.source = source,
+                    None => domain.default = Some(source),
+                }
+            }),
             Self::View(name) => {
                 let view = catalog.view(name)?.expect("its text was just read");
                 Ok(catalog.put_view(crate::catalog::View { source, ..view })?)
@@ -366,6 +408,7 @@ impl fmt::Display for Holder {
             Self::Index { name, .. } => write!(formatter, "index {name}"),
             Self::Argument(function, _) => write!(formatter, "function {function}"),
             Self::View(name) => write!(formatter, "view {name}"),
+            Self::Domain { name, .. } => write!(formatter, "domain {name}"),
         }
     }
 }

@@ -24,6 +24,7 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
         }
         .into());
     }
+    catalog.require_no_type(&name)?;
     let serial = match &old {
         Some(old) => old.serial,
         None => catalog.new_table_id(&name)?.serial,

@@ -2,7 +2,7 @@
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
-//! - `schema`, `extension`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
+//! - `schema`, `extension`, `type`, `domain rule`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
 //!   Those of one kind are in an order in which they can be run.
 //! - `column`, `key`: the columns of a table's rows, internal ones last, and those that they are stored by, in order and quoted.
 //! - `home`: a table's home site.
@@ -12,6 +12,9 @@ pub mod a4fe59d;
 pub mod last_writes;
 pub mod requests;
 pub mod state;
+mod user_types;
+
+pub use user_types::DumpedTypes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +24,7 @@ use tidemark_value::{ChangedSettings, Type, Value};
 
 use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
 use crate::catalog::{EVERY_ROLE, ForeignKey, Grants, PUBLIC, View, full_name, identifiers, parse_name, quoted};
-use crate::catalog::{PUBLIC_COMMENT, literal, name_beside, own_name, resolve_type, shown_name, written_name};
+use crate::catalog::{PUBLIC_COMMENT, literal, name_beside, own_name, shown_name, written_name};
 use crate::compile::identity_sequence;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::role::Role;
@@ -110,16 +113,16 @@ fn catalog_name(name: &Name) -> String {
 
 impl TableParts {
     /// Its rows' versions will be above `version_base`.
-    pub fn of(statement: &str, version_base: u64) -> Checked<Self> {
-        Self::named(statement, version_base, None)
+    pub fn of(statement: &str, types: &DumpedTypes, version_base: u64) -> Checked<Self> {
+        Self::named(statement, types, version_base, None)
     }
 
     /// For a table like it with another name.
     pub fn of_copy(statement: &str, name: &str) -> Checked<Self> {
-        Self::named(statement, 0, Some(parse_name(name)?))
+        Self::named(statement, &DumpedTypes::default(), 0, Some(parse_name(name)?))
     }
 
-    fn named(statement: &str, version_base: u64, name: Option<Name>) -> Checked<Self> {
+    fn named(statement: &str, types: &DumpedTypes, version_base: u64, name: Option<Name>) -> Checked<Self> {
         let Statement::Schema(Schema::CreateTable(mut table)) = parse_statement(statement)? else {
             return Err(syntax_error("expected CREATE TABLE"));
         };
@@ -129,8 +132,8 @@ impl TableParts {
         }
         let (mut parts, mut alterations, mut column_types) = (Vec::new(), Vec::new(), Vec::new());
         for column in &table.columns {
-            let (name, (of, modifier)) = (quoted(&column.name), resolve_type(&column.type_name)?);
-            parts.push(format!("{name} {}{}", modifier.describe(of), if column.not_null { " NOT NULL" } else { "" }));
+            let (name, (of, written)) = (quoted(&column.name), types.resolve(&column.type_name)?);
+            parts.push(format!("{name} {written}{}", if column.not_null { " NOT NULL" } else { "" }));
             alterations
                 .extend(column.default.as_ref().map(|source| format!("ALTER COLUMN {name} SET DEFAULT {source}")));
             alterations
@@ -178,12 +181,16 @@ impl TableParts {
 }
 
 /// Rises whenever a cluster comes to hold something that the `backup` of an earlier release would leave out.
-pub const DUMP_EDITION: u32 = 1;
+pub const DUMP_EDITION: u32 = 2;
+
+/// The kinds of records that the first edition lacks.
+const SECOND_EDITION: [&str; 3] = ["type", "domain rule", "trigger"];
 
 /// The nodes make this check, since a program cannot know what came after it. The `backup` of every release reads the dump at a position.
-pub fn require_known_edition(settings: Option<&ChangedSettings>) -> Result {
+pub fn require_known_edition(settings: Option<&ChangedSettings>, kind: &Value) -> Result {
+    let needed = 1 + u32::from(kind.as_str().is_some_and(|kind| SECOND_EDITION.contains(&kind)));
     let known = changed(settings, KNOWN_DUMP_EDITION).and_then(|it| it.parse().ok());
-    if changed(settings, AT).is_some() && known < Some(DUMP_EDITION) {
+    if changed(settings, AT).is_some() && known < Some(needed) {
         let message = "this cluster runs a later release than the program that is backing it up, which would leave things out; \
                        use the cluster's own release";
         let hint = format!("To read the dump at a position by hand, SET {KNOWN_DUMP_EDITION} = {DUMP_EDITION}.");
@@ -214,6 +221,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let text = public.comment.as_deref().map_or("NULL".to_owned(), literal);
         add("comment", "SCHEMA public", format!("COMMENT ON SCHEMA public IS {text}"));
     }
+    comments.extend(user_types::add_all(&mut catalog, &mut add)?);
     for table in &tables {
         let name = shown_name(&table.name);
         for source in table.columns.iter().filter_map(|column| column.default.as_ref()) {
@@ -401,7 +409,7 @@ fn function_head(function: &Function) -> String {
     let result = match (&function.returned_table, &function.results[..]) {
         // Without its schema, it could be taken for a type of that name.
         (Some(table), _) => written_name(table),
-        (None, [(_, only)]) => only.to_string(),
+        (None, [(_, only)]) => function.domain.map_or_else(|| only.to_string(), |domain| domain.describe(*only)),
         (None, _) => "record".to_owned(),
     };
     let set_of = if function.returns_set { "SETOF " } else { "" };

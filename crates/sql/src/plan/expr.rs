@@ -113,6 +113,8 @@ pub enum Operation {
     RestoreRequestIds,
     RestoreWrites,
     GatheredKeys,
+    /// Whether the statement is a restore's `COPY`.
+    RestoresRows,
     LocalSite,
     NewRowId,
     FeedCursor,
@@ -137,7 +139,7 @@ impl Operation {
 
     /// The local site counts, because a default that uses it cannot be computed once for all rows.
     pub fn is_volatile(self) -> bool {
-        !matches!(self, Self::SerialSequence | Self::Pick(_))
+        !matches!(self, Self::SerialSequence | Self::Pick(_) | Self::RestoresRows)
     }
 }
 

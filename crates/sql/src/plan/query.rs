@@ -151,6 +151,7 @@ pub struct LateOutputs {
 }
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "most sources are scans, which a box would slow")]
 pub enum Source {
     /// One row of no columns.
     Nothing,
@@ -274,6 +275,8 @@ pub enum Generator {
     Builtin(Function),
     /// Its one argument, as one row.
     Single,
+    /// The rows of another, in which each column that has a shape is taken apart into those fields.
+    Spread(Box<Generator>, Vec<Option<tidemark_value::Shape>>),
     Copies,
     /// Unless `with_rows`, nothing reads `new_row`, and it is left NULL.
     Changes {
@@ -297,6 +300,13 @@ pub enum Generator {
         callee: usize,
         is_listed: bool,
     },
+}
+
+impl Generator {
+    /// The one that makes the values.
+    pub fn source(&self) -> &Self {
+        if let Self::Spread(source, _) = self { source } else { self }
+    }
 }
 
 /// Reads rows of a table in the order of its primary key or of an index, which is then what "key" means below.

@@ -56,7 +56,11 @@ impl Reference {
             // Between other types, `=` may be another than the key's own. A cast keeps an index from being used.
             let is_text = |of| matches!(of, Type::Text | Type::Varchar);
             let is_alike = from.of == of || from.of.is_integer() && of.is_integer() || is_text(from.of) && is_text(of);
-            written_casts.push(if is_alike { String::new() } else { format!("::{}", quoted(of.short_name())) });
+            written_casts.push(if is_alike {
+                String::new()
+            } else {
+                format!("::{}", of.user().map_or_else(|| quoted(of.short_name()), |user| written_name(&user.name)))
+            });
             types.push(of);
         }
         types.push(Type::Text);

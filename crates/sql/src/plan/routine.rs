@@ -1,6 +1,7 @@
 //! Compiled functions. Both languages come down to the same few steps.
 
 use std::sync::Arc;
+use tidemark_value::Shape;
 
 use tidemark_value::{Cast, Modifier, SqlError};
 
@@ -26,14 +27,16 @@ pub struct Routine {
     pub calls_lazily: bool,
     /// Where the result is when it returns, unless that is a set.
     pub results: Vec<Slot>,
+    /// Their names and types, by which several become one row.
+    pub shape: Shape,
     pub body: Vec<Step>,
     pub unit: Unit,
 }
 
 pub enum Step {
     Assign(Target, Expr),
-    /// `array[index] := element`, with the index first.
-    AssignElement(Slot, [Expr; 2]),
+    /// `array[index] := element`, with those three in order.
+    AssignElement(Box<(Target, [Expr; 3])>),
     /// Runs a statement, and assigns its first row, or NULLs.
     Run(Box<Rows>, RowsAllowed),
     If {
@@ -76,6 +79,10 @@ pub struct Target {
     pub modifier: Modifier,
     /// Its name, if it is declared NOT NULL.
     pub not_null: Option<String>,
+    /// Set if it is a field of the row in the slot: its place, in a row of this shape.
+    pub field: Option<(usize, Shape)>,
+    /// The constraints of its domains, on the value in this other slot.
+    pub check: Option<Box<(Slot, Expr)>>,
 }
 
 /// A statement, and the variables that its rows go to.

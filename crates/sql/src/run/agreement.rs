@@ -164,7 +164,7 @@ impl<'plan> Agreement<'plan> {
     }
 
     fn function(&mut self, generator: &Generator, arguments: &'plan [Expr], row: &Range<Slot>) -> bool {
-        let is_alike = match generator {
+        let is_alike = match generator.source() {
             Generator::Series(_) | Generator::Unnest | Generator::Builtin(_) | Generator::Single => true,
             Generator::Routine { callee, .. } => self.routine(*callee),
             _ => self.subject == Subject::Rows,

@@ -1,6 +1,7 @@
 //! Functions in `FROM`, and the way to the [`super::views`].
 
 use tidemark_value::{Function, Interval, Numeric, SqlError, Value};
+use tidemark_value::{Record, Shape};
 
 use super::Machine;
 use super::expr::Values;
@@ -14,6 +15,11 @@ impl<'run> Machine<'run> {
     pub fn generate(&mut self, generator: &Generator, arguments: &[Expr], offer: Offer<'_, 'run>) -> Result {
         if let Generator::Routine { callee, is_listed } = *generator {
             return self.rows_of_routine(callee, is_listed, arguments, offer);
+        } else if let Generator::Spread(source, shapes) = generator {
+            return self.generate(source, arguments, &mut |machine, row| {
+                let mut fields = machine.fields_of(row, shapes)?;
+                offer(machine, &mut fields)
+            });
         }
         let mut values = Values::new();
         self.values(arguments, &mut values)?;
@@ -26,8 +32,11 @@ impl<'run> Machine<'run> {
             (Generator::SequenceBlocks, _) => self.sequence_blocks(offer),
             (Generator::Indexes, _) => self.indexes(offer),
             (Generator::SchemaDump, _) => {
-                crate::dump::require_known_edition(self.context.session.settings.as_deref())?;
-                self.records(crate::dump::records, offer)
+                crate::dump::require_known_edition(self.context.session.settings.as_deref(), &Value::Null)?;
+                self.records(crate::dump::records, &mut |machine, record| {
+                    crate::dump::require_known_edition(machine.context.session.settings.as_deref(), &record[0])?;
+                    offer(machine, record)
+                })
             }
             (Generator::SchemaState, _) => self.records(crate::dump::state::records, offer),
             (Generator::System(table), _) if table.is_activity() => self.activity_rows(table.name, offer),
@@ -62,6 +71,30 @@ impl<'run> Machine<'run> {
             }
             _ => Err(fail(sqlstate::INTERNAL_ERROR, "a function in FROM got arguments of the wrong types").into()),
         }
+    }
+
+    fn fields_of(&mut self, row: &[Value], shapes: &[Option<Shape>]) -> Result<Values> {
+        let mut fields = Values::new();
+        for (value, shape) in row.iter().zip(shapes) {
+            match (value, shape) {
+                (_, None) => fields.push(value.clone()),
+                (Value::Record(record), Some(shape)) => {
+                    if !record.shape.iter().map(|it| it.of).eq(shape.iter().map(|it| it.of)) {
+                        return Err(fail(
+                            sqlstate::DATATYPE_MISMATCH,
+                            "function return row and query-specified return row do not match",
+                        )
+                        .into());
+                    }
+                    if let Value::Record(record) = self.metered(|_| Record::convert(value, shape, "record"))? {
+                        fields.extend(record.values.iter().cloned());
+                    }
+                }
+                (_, Some(shape)) => fields.extend(shape.iter().map(|_| Value::Null)),
+            }
+        }
+        self.spend(fields.len())?;
+        Ok(fields)
     }
 
     /// A function always runs to its end. Where PostgreSQL would stop it early, that must not have written more.

@@ -60,6 +60,7 @@ impl<'run> Machine<'run> {
                 let [keys, rows, positions] = [0, 1, 2].map(|index| values[index].as_array().unwrap_or_default());
                 return crate::dump::last_writes::restore(keys, (rows, &values[3..]), positions, self.access);
             }
+            Operation::RestoresRows => return Ok(self.is_restoring_rows().into()),
             Operation::GatheredKeys => return crate::dump::last_writes::keys_after(&values[0], self.access),
             Operation::RestoreRequestIds => {
                 let [ids, records] = [1, 2].map(|index| values[index].as_array().unwrap_or_default());

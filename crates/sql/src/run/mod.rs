@@ -63,6 +63,7 @@ mod write;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tidemark_value::wire;
 
 use tidemark_base::{Access, Scope, Stop};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
@@ -182,6 +183,18 @@ struct Machine<'run> {
     is_ending_query: bool,
 }
 
+fn wrong_parameter_count(given: usize, expected: usize) -> tidemark_value::SqlError {
+    fail(
+        sqlstate::PROTOCOL_VIOLATION,
+        format!("{given} parameters were supplied, but the statement requires {expected}"),
+    )
+}
+
+fn version_is_hidden(table: &str) -> tidemark_value::SqlError {
+    let hint = "An id that passes to another owner could have an old version again. Turn the option off once the rows are loaded.";
+    unsupported(format!("_version of {table} while it has tidemark.accepts_ids"), hint)
+}
+
 /// Runs `plan` once for each set of parameters.
 pub fn run(
     plan: &Plan,
@@ -208,10 +221,7 @@ pub fn run(
         (machine.grantee, machine.is_guarding) = (Some(grantee), grantee.check(&plan.guarded).is_err());
     }
     if let Some(table) = &plan.hidden_version {
-        let hint = "An id that passes to another owner could have an old version again. Turn the option off once the rows are loaded.";
-        return Err(
-            crate::error::unsupported(format!("_version of {table} while it has tidemark.accepts_ids"), hint).into()
-        );
+        return Err(version_is_hidden(table).into());
     }
     if machine.context.session.settings.is_some() {
         machine.enter_scope()?;
@@ -224,13 +234,12 @@ pub fn run(
     let mut result = Buffer::new(&memory);
     machine.may_spool = may_spool && matches!(plan.action, Action::Data(Data::Select(_)));
     let (mut count, mut tag) = (0, Tag::Copy(0));
+    let has_user_types = plan.description.parameters.iter().any(|of| of.user().is_some());
     let run_all = |machine: &mut Machine<'_>| {
         for parameters in parameter_sets {
             let (parameters, expected) = (parameters.as_ref(), plan.description.parameters.len());
             if parameters.len() != expected {
-                let message =
-                    format!("{} parameters were supplied, but the statement requires {expected}", parameters.len());
-                return Err(fail(sqlstate::PROTOCOL_VIOLATION, message).into());
+                return Err(wrong_parameter_count(parameters.len(), expected).into());
             }
             // A session answers for other parameters, but a row of a COPY has only now been read from its text.
             let mut held = Held::new(&memory);
@@ -239,6 +248,9 @@ pub fn run(
                 machine.reserve_memory()?;
             }
             machine.slots[..expected].clone_from_slice(parameters);
+            if has_user_types {
+                machine.read_user_values(&plan.description.parameters)?;
+            }
             tag = stack::with_stack(|| machine.action(&mut count, &mut result))?;
         }
         Result::Ok(())
@@ -400,6 +412,24 @@ impl<'run> Machine<'run> {
             early_draws: Vec::new(),
             is_ending_query: false,
         }
+    }
+
+    /// Finishes the reading of the parameters that are of users' types: see [`Type::as_sent`].
+    #[inline(never)]
+    fn read_user_values(&mut self, types: &[Type]) -> Result {
+        // A restore knows no type's OID in this cluster, so it sends such a value as text in either format.
+        let is_text = self.is_restoring_rows();
+        for (at, &of) in types.iter().enumerate().filter(|(_, of)| of.user().is_some()) {
+            let sent = std::mem::take(&mut self.slots[at]);
+            self.spend(16 * effort(&sent))?;
+            self.slots[at] = self.metered(|_| match &sent {
+                Value::Text(text) => wire::read_text(of, text),
+                Value::Bytea(bytes) if is_text => wire::read_text(of, wire::read_utf8(bytes)?),
+                Value::Bytea(bytes) => wire::read_binary(of, bytes),
+                read => Ok(read.clone()),
+            })?;
+        }
+        Ok(())
     }
 
     fn action(&mut self, count: &mut u64, result: &mut Buffer) -> Result<Tag> {

@@ -1,6 +1,7 @@
 //! Calls functions, and runs their steps.
 
 use bytes::Bytes;
+use tidemark_value::Record;
 use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlState, Value, array};
 
 use super::expr::Values;
@@ -32,7 +33,11 @@ impl<'run> Machine<'run> {
     #[inline(never)]
     pub fn call_for_value(&mut self, callee: usize, arguments: &[Expr]) -> Result<Value> {
         self.call(callee, arguments, &mut Buffer::new(self.memory), |machine, routine| {
-            Ok(std::mem::take(&mut machine.slots[machine.frame + routine.results[0]]))
+            let mut take = |slot: &usize| std::mem::take(&mut machine.slots[machine.frame + slot]);
+            match &routine.results[..] {
+                [only] => Ok(take(only)),
+                all => Ok(Record::build(routine.shape.clone(), all.iter().map(take).collect())?),
+            }
         })
     }
 
@@ -122,11 +127,11 @@ impl<'run> Machine<'run> {
                 let value = self.value(expr)?;
                 self.assign(target, value)?;
             }
-            Step::AssignElement(slot, [index, element]) => {
-                let (index, element) = (self.value(index)?, self.value(element)?);
-                let before = self.slot(*slot).clone();
+            Step::AssignElement(assignment) => {
+                let (target, [before, index, element]) = &**assignment;
+                let (index, element, before) = (self.value(index)?, self.value(element)?, self.value(before)?);
                 let array = self.metered(|_| array::assign(&before, &index, element.clone()))?;
-                self.set(*slot, array);
+                self.assign(target, array)?;
             }
             Step::Run(rows, allowed) => self.run_into(rows, *allowed)?,
             Step::If { arms, otherwise } => {
@@ -166,8 +171,25 @@ impl<'run> Machine<'run> {
             let message = format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");
             return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, message).into());
         }
+        if target.field.is_some() || target.check.is_some() {
+            return self.assign_with_care(target, value);
+        }
         self.set(target.slot, value);
         Ok(())
+    }
+
+    #[inline(never)]
+    fn assign_with_care(&mut self, target: &Target, mut value: Value) -> Result {
+        if let Some((slot, check)) = target.check.as_deref() {
+            self.set(*slot, value);
+            value = self.value(check)?;
+        }
+        let variable = &mut self.slots[self.frame + target.slot];
+        match &target.field {
+            Some((at, shape)) => Record::set_field(variable, shape, *at, value)?,
+            None => *variable = value,
+        }
+        Ok(self.spend(4)?)
     }
 
     /// Targets beyond the row's end get NULL.

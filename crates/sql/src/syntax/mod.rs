@@ -26,6 +26,7 @@ mod setting_call;
 mod shape;
 mod split;
 pub mod tree;
+pub mod type_tree;
 mod words;
 
 pub use cost::bytes_to_compile;

@@ -81,6 +81,7 @@ pub struct Destination {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "it is not kept")]
 pub enum LoopHead {
     While(Expr),
     Integers { variable: String, reverse: bool, from: Expr, to: Expr, by: Option<Expr> },

@@ -1,5 +1,6 @@
 //! The DDL that we support.
 
+use super::type_tree::TypeStatement;
 use minicbor::{Decode, Encode};
 use tidemark_value::Type;
 
@@ -92,6 +93,7 @@ pub enum Schema {
         styles: Vec<ColumnStyle>,
     },
     CreateFunction(CreateFunction),
+    Type(TypeStatement),
     /// Each function may come with its argument types.
     DropFunctions {
         functions: Vec<(Name, Option<Vec<TypeName>>)>,
@@ -394,6 +396,10 @@ impl Schema {
             | Self::DropFunctions { if_exists, .. }
             | Self::DropExtensions { if_exists, .. }
             | Self::AlterSequence { if_exists, .. }
+            | Self::Type(
+                TypeStatement::Drop { if_exists, .. }
+                | TypeStatement::Alter { change: super::type_tree::TypeChange::DropCheck { if_exists, .. }, .. },
+            )
             | Self::Rename { if_exists, .. } => *if_exists,
             // These go through whatever there is, and a site that is cut off may not know of all of it.
             Self::Grant(_) | Self::SetTextKeyRule { .. } => true,

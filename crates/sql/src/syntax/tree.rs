@@ -127,6 +127,8 @@ pub enum Item {
     All(Option<String>),
     /// `(call).*`.
     Fields(Box<Call>),
+    /// `(row).*`, for any other value.
+    FieldsOf(Expr),
     One {
         expr: Expr,
         alias: Option<String>,
@@ -172,6 +174,9 @@ pub enum Source {
     Function {
         name: Name,
         arguments: Vec<Expr>,
+        named: Vec<(String, Expr)>,
+        /// The column definition list of one that returns `record`.
+        defined: Vec<(String, TypeName)>,
         ordinality: bool,
     },
     Select(Box<Select>),
@@ -329,6 +334,8 @@ pub enum Expr {
     Call(Box<Call>),
     Window(Box<Call>, Box<Over>),
     Row(Vec<Expr>),
+    /// `name.*`.
+    Star(String),
     /// `(row).field`.
     Field(Box<Expr>, String),
     Array(Vec<Expr>),
@@ -418,6 +425,8 @@ pub struct TypeName {
     pub name: String,
     pub modifiers: Vec<i64>,
     pub array: bool,
+    /// Set for `table.column%TYPE`.
+    pub of_column: Option<Name>,
 }
 
 /// Joins the first two parts of `schema.table.column` in a [`Name::qualifier`]. No identifier has this character.
@@ -464,7 +473,7 @@ impl TypeName {
     }
 
     pub fn plain(name: &str) -> Self {
-        Self { name: name.to_owned(), modifiers: vec![], array: false }
+        Self { name: name.to_owned(), modifiers: vec![], array: false, of_column: None }
     }
 }
 

@@ -132,7 +132,7 @@ fn is_call(source: &str) -> bool {
 }
 
 pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -> Option<String> {
-    let columns = list(objects.relation(constraint.table)?, &constraint.columns);
+    let columns = objects.relation(constraint.table).map(|table| list(table, &constraint.columns)).unwrap_or_default();
     let text = match (&constraint.check, &constraint.foreign) {
         (Some(source), _) => format!("CHECK ({})", expression(source, is_pretty)),
         (_, Some(foreign)) => {
@@ -225,7 +225,10 @@ pub fn argument(argument: &Argument) -> String {
     };
     let name = argument.name.as_ref().map_or(String::new(), |name| format!("{} ", quoted(name)));
     let default = argument.default.as_ref().map_or(String::new(), |source| format!(" DEFAULT {source}"));
-    format!("{mode}{name}{}{default}", argument.of)
+    format!(
+        "{mode}{name}{}{default}",
+        argument.domain.map_or_else(|| argument.of.to_string(), |it| it.describe(argument.of))
+    )
 }
 
 pub fn result(objects: &Objects, routine: &Routine) -> String {

@@ -175,11 +175,7 @@ impl Functions {
         });
         self.of_schema("pg_type_is_visible", &[&[Oid]], Bool, |objects, a| {
             let built_in = || names::type_name(objects, oid(&a[0]), None).map(|_| true);
-            Ok(objects
-                .relation_of_row_type(oid(&a[0]))
-                .map(|relation| objects.is_visible(relation))
-                .or_else(built_in)
-                .into())
+            Ok(objects.is_type_visible(oid(&a[0])).or_else(built_in).into())
         });
         self.of_schema("pg_function_is_visible", &[&[Oid]], Bool, |objects, a| {
             let schema = objects.routine(oid(&a[0])).map_or(CATALOG_SCHEMA, |routine| routine.schema);

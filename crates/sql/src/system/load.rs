@@ -1,5 +1,7 @@
 //! Makes the [`Objects`] from our catalog.
 
+use super::user_types::{DefinedType, show};
+use crate::catalog::{StoredType, TypeKind};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
@@ -40,6 +42,9 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
     if qualifies {
         tables.iter_mut().try_for_each(|table| qualified::table(table, &mut catalog))?;
     }
+    for table in tables.iter_mut().filter(|table| table.columns.iter().any(|it| it.of.user().is_some())) {
+        Arc::make_mut(table).columns.iter_mut().try_for_each(|it| show(&mut it.of, &mut it.modifier, &mut catalog))?;
+    }
     let mut loader = Loader::new(caller, &tables);
     catalog.schema(PUBLIC)?.into_iter().chain(catalog.schemas()?).for_each(|schema| loader.add_schema(schema));
     for name in catalog.search_path() {
@@ -48,6 +53,16 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         objects.search_path.extend(schema);
     }
     tables::as_relations().iter().for_each(|relation| loader.add_relation(relation.clone()));
+    for mut stored in catalog.stored_types()? {
+        pay(catalog.access, (1 + stored.parts().len()) * ROW_NANOSECONDS)?;
+        if let TypeKind::Domain(domain) = &mut stored.kind {
+            if qualifies {
+                qualified::domain(domain, &mut catalog)?;
+            }
+            show(&mut domain.of, &mut domain.modifier, &mut catalog)?;
+        }
+        loader.add_type(stored);
+    }
     for mut sequence in catalog.sequences()? {
         pay(catalog.access, ROW_NANOSECONDS)?;
         let is_identity = is_of_identity(&sequence, &mut catalog)?;
@@ -82,7 +97,9 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
             qualified::function(&mut function, &mut catalog)?;
         }
         pay(catalog.access, ROW_NANOSECONDS + function.body.len())?;
-        loader.add_function(function);
+        let oid = loader.new_oid(&format!("function {}", function.signature()));
+        function.change_types(|of, modifier| show(of, modifier, &mut catalog))?;
+        loader.add_function(oid, function);
     }
     loader.add_roles(crate::Role::all(catalog.access)?)?;
     Ok(loader.objects)
@@ -99,6 +116,7 @@ impl<'tables> Loader<'tables> {
             constraints: Vec::new(),
             routines: Vec::new(),
             roles: Vec::new(),
+            types: Vec::new(),
             comments: BTreeMap::new(),
             places: HashMap::new(),
             relations_by_name: HashMap::new(),
@@ -285,15 +303,51 @@ impl<'tables> Loader<'tables> {
         self.objects.constraints.push(Constraint { oid, table: table_oid(table), ..constraint });
     }
 
-    fn add_function(&mut self, function: Function) {
-        let oid = self.new_oid(&format!("function {}", function.signature()));
+    fn add_type(&mut self, stored: StoredType) {
+        let (oid, (schema, name)) = (stored.oid(), self.located(&stored.name));
+        self.add_comment(class::TYPE, oid, stored.comment.as_ref());
+        let mut relation = 0;
+        if let TypeKind::Composite(fields) = &stored.kind {
+            relation = self.new_oid(&format!("fields {oid}"));
+            let columns = fields
+                .iter()
+                .zip(1..)
+                .map(|(it, number)| Attribute::new(&it.name, number, it.of, it.modifier))
+                .collect();
+            self.add_relation(Relation {
+                oid: relation,
+                name: name.clone(),
+                schema,
+                kind: 'c',
+                row_type: oid,
+                columns,
+                ..Relation::default()
+            });
+        }
+        for Check { name, source, is_not_valid } in stored.domain().into_iter().flat_map(|domain| &domain.checks) {
+            let own = self.new_oid(&format!("constraint {oid} {name}"));
+            self.objects.places.insert(own, self.objects.constraints.len());
+            self.objects.constraints.push(Constraint {
+                oid: own,
+                name: name.into(),
+                domain: oid,
+                kind: 'c',
+                check: Some(source.clone()),
+                is_not_valid: *is_not_valid,
+                ..Constraint::default()
+            });
+        }
+        self.objects.types.push(DefinedType { oid, name, schema, relation, stored });
+    }
+
+    fn add_function(&mut self, oid: u32, function: Function) {
         let returned = function
             .returned_table
             .as_deref()
             .and_then(|name| self.objects.relation(table_oid(self.tables.get(name)?)));
         let result = match (returned, &function.results[..]) {
             (Some(table), _) => table.row_type,
-            (None, [(_, only)]) => only.oid(),
+            (None, [(_, only)]) => function.outputs()[0].modifier.oid(*only),
             (None, _) => RECORD,
         };
         let (schema, name) = self.located(&function.name);
@@ -305,7 +359,8 @@ impl<'tables> Loader<'tables> {
     /// With no columns yet.
     fn relation(&mut self, oid: u32, catalog_name: &str, kind: char) -> Relation {
         let (schema, name) = self.located(catalog_name);
-        let row_type = if kind == 'S' { 0 } else { self.new_oid(&format!("type {oid}")) };
+        let row_type = if kind == 'S' { 0 } else { row_type_oid(oid) };
+        self.hashed_oids.extend([row_type, row_type + 1]);
         Relation { oid, name, schema, kind, row_type, ..Relation::default() }
     }
 
@@ -442,7 +497,12 @@ pub fn table_oid(table: &Table) -> u32 {
     serial_oid(table.oid_serial())
 }
 
-/// With room after it for a table's primary key, which has no serial number.
-fn serial_oid(serial: u32) -> u32 {
+/// That of the rows of the relation with this OID.
+pub fn row_type_oid(relation: u32) -> u32 {
+    hashed_oid(&format!("type {relation}"))
+}
+
+/// With room after it for a table's primary key or a type's array, which have no serial numbers.
+pub fn serial_oid(serial: u32) -> u32 {
     FIRST_USER_OID + 2 * (serial & !TableId::INDEX) % (FIRST_HASHED_OID - FIRST_USER_OID)
 }

@@ -21,15 +21,17 @@ mod objects;
 mod privileges;
 mod qualified;
 mod tables;
+mod user_types;
 
 use std::rc::Rc;
 
 pub use caller::Caller;
 pub use definitions::argument;
 pub use functions::{SystemFunction, is_function, reference_lookup, resolve_function};
-pub use load::table_oid;
+pub use load::{row_type_oid, serial_oid, table_oid};
 pub use objects::DATABASE_NAME;
 use objects::Objects;
+pub use objects::is_hashed_oid;
 pub use tables::{Computed, SystemTable, activity, find_table};
 use tidemark_base::{Access, TableId};
 use tidemark_value::Value;

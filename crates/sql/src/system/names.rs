@@ -89,7 +89,7 @@ pub fn type_name(objects: &Objects, oid: u32, typmod: Option<i32>) -> Option<Str
         return Some(typmod.map_or_else(|| of.to_string(), |typmod| Modifier::from_typmod(of, typmod).describe(of)));
     }
     let pseudo = PSEUDO_TYPES.iter().find(|&&(known, _)| known == oid).map(|&(_, name)| name.to_owned());
-    pseudo.or_else(|| objects.relation_of_row_type(oid).map(|relation| relation_name(objects, relation)))
+    pseudo.or_else(|| objects.user_type_name(oid))
 }
 
 /// A built-in function has no row in the catalog, and is known by its name alone.
@@ -107,8 +107,9 @@ fn type_named(objects: &Objects, text: &str) -> Checked<u32> {
     let written = parse_type_name(text)?;
     resolve_type(&written).map(|(of, _)| of.oid()).or_else(|error| {
         let pseudo = PSEUDO_TYPES.iter().find(|(_, name)| *name == written.name).map(|&(oid, _)| oid);
-        let relation = qualified(objects, text).ok().and_then(|(schema, name)| objects.relation_named(schema, &name));
-        pseudo.or(relation.map(|relation| relation.row_type).filter(|&oid| oid != 0)).ok_or(error)
+        let name = written.as_table();
+        let schema = name.qualifier.map(|schema| schema_named(objects, &schema)).transpose()?;
+        pseudo.or(objects.type_named(schema, &name.name).map(|oid| oid + u32::from(written.array))).ok_or(error)
     })
 }
 
@@ -127,7 +128,7 @@ fn routine_named(objects: &Objects, text: &str, has_arguments: bool) -> Checked<
     let is_searched =
         |wanted| schema.map_or_else(|| objects.searched_schemas().any(|one| one == wanted), |only| only == wanted);
     let takes = |routine: &Routine, inputs: &Vec<u32>| {
-        routine.function.inputs().map(|input| input.of.oid()).eq(inputs.iter().copied())
+        routine.function.inputs().map(|input| input.modifier().oid(input.of)).eq(inputs.iter().copied())
     };
     let mut found = objects.routines.iter().filter(|routine| {
         routine.name == name

@@ -41,6 +41,7 @@ pub struct Objects {
     pub constraints: Vec<Constraint>,
     pub routines: Vec<Routine>,
     pub roles: Vec<Role>,
+    pub types: Vec<super::user_types::DefinedType>,
     /// By an object's OID and a column's number or zero: the object's class, and what COMMENT has said.
     pub comments: BTreeMap<(u32, i32), (u32, String)>,
     /// Where each relation, constraint and routine is in its list. A relation is there under its row type's OID too.
@@ -135,7 +136,9 @@ pub struct Sequence {
 pub struct Constraint {
     pub oid: u32,
     pub name: Text,
+    /// Zero if it is that of the `domain`.
     pub table: u32,
+    pub domain: u32,
     /// As in `pg_constraint`: `p` for a primary key, `u` for UNIQUE, `c` for CHECK and `f` for a foreign key.
     pub kind: char,
     pub columns: Vec<i32>,
@@ -191,6 +194,7 @@ impl Objects {
             + self.comments.len()
             + self.schemas.len()
             + self.roles.len()
+            + self.types.iter().map(|it| 2 + it.stored.labels().len()).sum::<usize>()
     }
 
     pub fn relation(&self, oid: u32) -> Option<&Relation> {
@@ -281,6 +285,11 @@ impl Attribute {
             is_generated: false,
         }
     }
+}
+
+/// Among types, only those of tables' rows have such OIDs.
+pub fn is_hashed_oid(oid: u32) -> bool {
+    oid >= FIRST_HASHED_OID
 }
 
 /// An OID for what `key` identifies. It is FNV-1a, which unlike Rust's own hasher is the same in every release.

@@ -109,6 +109,11 @@ pub fn is_outgrown(view: &View, catalog: &mut Catalog) -> Result<bool> {
     Ok(within(view.clone())? != within(View { widths: vec![], ..view.clone() })?)
 }
 
+pub fn domain(domain: &mut crate::catalog::Domain, catalog: &mut Catalog) -> Result {
+    domain.default.iter_mut().try_for_each(|source| text(source, &Setting::Value, None, catalog))?;
+    domain.checks.iter_mut().try_for_each(|check| text(&mut check.source, &Setting::Domain(domain.of), None, catalog))
+}
+
 pub fn function(function: &mut Function, catalog: &mut Catalog) -> Result {
     let mut defaults = function.arguments.iter_mut().filter_map(|argument| argument.default.as_mut());
     defaults.try_for_each(|source| text(source, &Setting::Value, None, catalog))

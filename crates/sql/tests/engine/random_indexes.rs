@@ -99,7 +99,7 @@ fn an_index_takes_just_the_built_ins_that_are_immutable_in_postgres() {
     assert!(compared > 500 && differences.is_empty(), "of {compared}:\n{}", differences.join("\n"));
 }
 
-fn answer(postgres: &mut Client, statement: &str) -> String {
+pub fn answer(postgres: &mut Client, statement: &str) -> String {
     match postgres.simple_query(statement) {
         Ok(messages) => Vec::from_iter(messages.iter().filter_map(brief)).join(";"),
         Err(error) => error.code().expect("the server has answered").code().to_owned(),

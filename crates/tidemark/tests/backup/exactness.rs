@@ -266,10 +266,16 @@ fn a_cluster_refuses_the_backup_of_a_program_that_knows_less_than_it_holds() {
         cluster.try_sql("A", &format!("{greeting}; SET tidemark.at = '{position}'; BEGIN READ ONLY; {tables}"))
     };
     let knowing = |edition| format!("SET tidemark.known_dump_edition = {edition}");
-    for greeting in [String::new(), knowing(DUMP_EDITION - 1)] {
+    for greeting in [String::new(), knowing(0)] {
         eventually(|| dump_after(&greeting).unwrap_err(), |it| it.starts_with("55000") && it.contains("later release"));
     }
-    for edition in [DUMP_EDITION, DUMP_EDITION + 1] {
+    for edition in [1, DUMP_EDITION, DUMP_EDITION + 1] {
         let _ = eventually(|| dump_after(&knowing(edition)), |it| it.as_deref() == Ok("t"));
     }
+    cluster.try_sql("A", "CREATE TYPE stage AS ENUM ('held')").unwrap();
+    eventually(
+        || dump_after(&knowing(DUMP_EDITION - 1)).unwrap_err(),
+        |it| it.starts_with("55000") && it.contains("later release"),
+    );
+    let _ = eventually(|| dump_after(&knowing(DUMP_EDITION)), |it| it.as_deref() == Ok("t"));
 }

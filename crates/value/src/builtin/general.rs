@@ -11,7 +11,7 @@ use crate::{Value, Volatility};
 pub(super) fn register(catalog: &mut Catalog) {
     let (numbers, times) =
         ([INT2, INT4, INT8, NUMERIC, REAL, FLOAT, OID], [DATE, TIME, WALL_TIME, TIMESTAMP, INTERVAL]);
-    let others = [BOOL, TEXT, BPCHAR, NAME, CHAR, UUID, BYTEA, INET, JSONB, Slot::SameArray];
+    let others = [BOOL, TEXT, BPCHAR, NAME, CHAR, UUID, BYTEA, INET, JSONB, Slot::SameArray, Slot::SameEnum, Slot::Row];
     for slot in others.into_iter().chain(numbers).chain(times) {
         catalog.add("=", &[slot, slot], BOOL, |_, a| Ok((a[0] == a[1]).into()));
         catalog.add("<>", &[slot, slot], BOOL, |_, a| Ok((a[0] != a[1]).into()));

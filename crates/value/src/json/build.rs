@@ -42,6 +42,10 @@ pub fn rendered_bytes(value: &Value) -> usize {
         Value::Json(_) | Value::Jsonb(_) => value.footprint(),
         Value::Numeric(number) => 1 + number.to_string().len(),
         Value::Null | Value::Bool(_) | Value::Int(_) => 21,
+        Value::Record(record) => {
+            let names = record.shape.iter().map(|field| 4 + field.name.len());
+            2 + names.chain(record.values.iter().map(rendered_bytes)).sum::<usize>()
+        }
         _ if let Some(elements) = value.as_array() => 2 + elements.iter().map(rendered_bytes).sum::<usize>(),
         _ => 2 * value.footprint(),
     }
@@ -54,7 +58,7 @@ pub(crate) fn object_of(of: Type, layout: Layout, keys_and_values: &[Value]) -> 
         let [key, value] = pair else {
             return Err(SqlError::invalid_parameter("argument list must have even number of elements"));
         };
-        if key.as_array().is_some() || matches!(key, Value::Json(_) | Value::Jsonb(_)) {
+        if key.as_array().is_some() || matches!(key, Value::Json(_) | Value::Jsonb(_) | Value::Record(_)) {
             return Err(SqlError::invalid_parameter("key value must be scalar, not array, composite, or json"));
         }
         if key.is_null() {
@@ -87,6 +91,7 @@ pub(crate) fn render(value: &Value) -> String {
     match value {
         Value::Null | Value::Int(_) | Value::Json(_) | Value::Jsonb(_) => value.to_string(),
         Value::Bool(truth) => truth.to_string(),
+        Value::Record(record) => object(record.shape.iter().map(|it| it.name.as_str()).zip(&record.values)).to_string(),
         Value::Numeric(number) if number.is_finite() => number.to_string(),
         Value::Float(_) | Value::Real(_) if value.float().is_ok_and(f64::is_finite) => value.to_string(),
         Value::Timestamp(timestamp) => quote(&timestamp.to_iso_8601()),

@@ -3,6 +3,7 @@
 use super::{byte_of_char, char_of_byte, read_text, read_utf8};
 use crate::numeric::{DIGITS_MAX, Rounding};
 use crate::time::{DAY, out_of_range};
+use crate::{CastContext, Record, Shape};
 use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, row, sqlstate};
 
 const JSONB_VERSION: u8 = 1;
@@ -60,6 +61,10 @@ pub fn read_binary(of: Type, bytes: &[u8]) -> Result<Value> {
         Type::Interval => Interval::from_bytes(exactly(bytes)?).into(),
         Type::Bytea => bytes.into(),
         Type::Array(element) => read_array(element.into(), bytes)?,
+        Type::UserArray(user) => read_array(Type::User(user), bytes)?,
+        Type::User(_) if let Some(shape) = of.shape() => read_record(shape, bytes)?,
+        Type::User(user) => user.read_text(read_utf8(bytes)?)?,
+        Type::Declared(_) => bytes.into(),
     })
 }
 
@@ -93,6 +98,14 @@ pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
             write_array(elements, 0, of.element().unwrap_or(Type::Text), out)
         }
         Value::Uuid(bytes) => out.extend(bytes),
+        Value::Label(label) => out.extend_from_slice(label.name.as_bytes()),
+        Value::Record(record) => {
+            out.extend((record.values.len() as u32).to_be_bytes());
+            for (value, field) in record.values.iter().zip(record.shape.iter()) {
+                out.extend(field.modifier.oid(field.of).to_be_bytes());
+                write_part(value, field.of, out);
+            }
+        }
         Value::Interval(interval) => out.extend(interval.to_bytes()),
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
         Value::Array(elements) => write_array(elements, 1, of.element().unwrap_or(Type::Text), out),
@@ -166,7 +179,7 @@ fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
 fn read_array(of: Type, mut bytes: &[u8]) -> Result<Value> {
     let mut field = || take(&mut bytes).map(u32::from_be_bytes);
     let (dimensions, _has_nulls, oid) = (field()?, field()?, field()?);
-    if Type::from_oid(oid) != Some(of) {
+    if oid != of.oid() {
         return Err(SqlError::new(sqlstate::DATATYPE_MISMATCH, "wrong element type"));
     }
     let (count, lower_bound) = match dimensions {
@@ -177,10 +190,7 @@ fn read_array(of: Type, mut bytes: &[u8]) -> Result<Value> {
     if lower_bound != 1 && count > 0 {
         return Err(array::bounds_not_from_one());
     }
-    let array = array::collect((0..count).map(|_| match u32::from_be_bytes(take(&mut bytes)?) {
-        u32::MAX => Ok(Value::Null),
-        length => read_binary(of, bytes.split_off(..length as usize).ok_or_else(malformed)?),
-    }))?;
+    let array = array::collect((0..count).map(|_| read_part(of, &mut bytes)))?;
     exactly::<0>(bytes)?;
     Ok(array)
 }
@@ -189,14 +199,40 @@ fn write_array(elements: &[Value], lower_bound: u32, of: Type, out: &mut Vec<u8>
     let has_nulls = elements.iter().any(Value::is_null);
     let header = [u32::from(!elements.is_empty()), u32::from(has_nulls), of.oid(), elements.len() as u32, lower_bound];
     out.extend(header[..if elements.is_empty() { 3 } else { 5 }].iter().flat_map(|field| field.to_be_bytes()));
-    for element in elements {
-        out.extend(u32::MAX.to_be_bytes());
-        if !element.is_null() {
-            let start = out.len();
-            write_binary(element, of, out);
-            let length = (out.len() - start) as u32;
-            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    elements.iter().for_each(|element| write_part(element, of, out));
+}
+
+fn read_record(shape: &Shape, mut bytes: &[u8]) -> Result<Value> {
+    let mismatch = |message| SqlError::new(sqlstate::DATATYPE_MISMATCH, message);
+    if u32::from_be_bytes(take(&mut bytes)?) as usize != shape.len() {
+        return Err(mismatch("wrong number of columns"));
+    }
+    let mut values = Vec::with_capacity(shape.len());
+    for field in shape.iter() {
+        if ![field.of.oid(), field.modifier.oid(field.of)].contains(&u32::from_be_bytes(take(&mut bytes)?)) {
+            return Err(mismatch("wrong data type in a record"));
         }
+        values.push(field.modifier.apply(read_part(field.of, &mut bytes)?, CastContext::Assignment)?);
+    }
+    exactly::<0>(bytes)?;
+    Record::build(shape.clone(), values)
+}
+
+/// An element or a field, after its length.
+fn read_part(of: Type, bytes: &mut &[u8]) -> Result<Value> {
+    match u32::from_be_bytes(take(bytes)?) {
+        u32::MAX => Ok(Value::Null),
+        length => read_binary(of, bytes.split_off(..length as usize).ok_or_else(malformed)?),
+    }
+}
+
+fn write_part(part: &Value, of: Type, out: &mut Vec<u8>) {
+    out.extend(u32::MAX.to_be_bytes());
+    if !part.is_null() {
+        let start = out.len();
+        write_binary(part, of, out);
+        let length = (out.len() - start) as u32;
+        out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
 }
 

@@ -4,6 +4,7 @@ mod array_text;
 mod binary;
 mod float_text;
 mod nan;
+pub(crate) mod record_text;
 mod text_input;
 mod text_output;
 
@@ -18,7 +19,7 @@ use crate::{Result, SqlError, Type, Value, sqlstate};
 
 /// A Bind parameter that the client declared as `oid` (or was told is `oid`).
 pub fn read_parameter(oid: u32, binary: bool, bytes: &[u8]) -> Result<Value> {
-    let of = Type::from_oid(oid).ok_or_else(|| {
+    let of = Type::from_declared_oid(oid).map(|of| of.as_sent(binary)).ok_or_else(|| {
         SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"), "Send it as text.")
     })?;
     let is_copied = of.is_string() || binary && of == Type::Bytea;

@@ -48,6 +48,9 @@ pub fn read_text(of: Type, text: &str) -> Result<Value> {
         Type::Jsonb => json::jsonb(text),
         Type::Void => Ok(Value::VOID),
         Type::Array(element) => array_text::read(element.into(), text),
+        Type::User(user) => user.read_text(text),
+        Type::UserArray(user) => array_text::read(Type::User(user), text),
+        Type::Declared(_) => Ok(text.into()),
     }
 }
 

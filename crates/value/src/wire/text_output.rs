@@ -28,6 +28,8 @@ impl fmt::Display for Value {
             Self::Reference(reference) => reference.name.fmt(formatter),
             Self::Time(micros) => crate::time::write_clock(formatter, micros.unsigned_abs()),
             Self::Inet(inet) => inet.fmt(formatter),
+            Self::Label(label) => label.name.fmt(formatter),
+            Self::Record(record) => super::record_text::write(&record.values, formatter),
             Self::Vector(elements) => {
                 formatter.write_str(&elements.iter().map(Self::to_string).collect::<Vec<_>>().join(" "))
             }

@@ -1,17 +1,15 @@
 //! Blocks and loops: the steps that declare variables, and that `EXIT` can leave.
 
-use std::sync::Arc;
-
+use crate::Error;
 use tidemark_value::{Modifier, Type};
 
-use super::{Body, Enclosing, plain_target, target};
-use crate::catalog::{Table, resolve_type};
+use super::{Body, Enclosing, plain_target};
 use crate::compile::Uses;
 use crate::compile::variable::{Kind, Place};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Data, Expr, Head, Rows, Step};
 use crate::syntax::procedure_tree::{self as tree, Block, Declaration, Declared, LoopHead};
-use crate::syntax::tree::{Expr as Written, Name};
+use crate::syntax::tree::Expr as Written;
 
 impl Body<'_, '_> {
     pub(super) fn block(&mut self, block: &Block) -> Result<Step> {
@@ -86,7 +84,8 @@ impl Body<'_, '_> {
                 head
             }
             LoopHead::Elements { target: name, array } => {
-                let (array, place) = (self.settled(array)?, self.compiler.assignable(name)?);
+                let array = self.settled(array)?;
+                let place = self.compiler.assignable(name)?;
                 let message = || format!("FOREACH expression must yield an array, not type {}", array.of);
                 let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
                 if place.column.of.element().is_some() {
@@ -94,7 +93,7 @@ impl Body<'_, '_> {
                     return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
                 }
                 self.compiler.note_conversion(element, place.column.of);
-                Head::Elements { target: target(&place, element), array: array.expr, found: self.found }
+                Head::Elements { target: self.compiler.target(&place, element)?, array: array.expr, found: self.found }
             }
         })
     }
@@ -109,15 +108,19 @@ impl Body<'_, '_> {
         }
         let slots = match &mut kind {
             _ if matches!(declaration.kind, Declared::Alias(_)) => vec![],
-            Kind::Scalar(place) => {
-                (place.constant, place.not_null) = (declaration.constant, *not_null);
-                steps.extend(initial.as_ref().map(|initial| self.assign(place, initial)).transpose()?);
-                if initial.is_some() { vec![] } else { vec![place.slot] }
+            Kind::Scalar(place) | Kind::Row(place, _) => {
+                let place = Place { constant: declaration.constant, not_null: *not_null, ..place.clone() };
+                // A domain may refuse NULL.
+                let initial =
+                    initial.as_ref().or(place.column.modifier.domain(place.column.of).map(|_| &Written::Null));
+                steps.extend(initial.map(|initial| self.assign(&place, initial)).transpose()?);
+                let slots = if initial.is_some() { vec![] } else { vec![place.slot] };
+                kind = place.into_kind();
+                slots
             }
             _ if initial.is_some() => {
                 return Err(unsupported("a default for a record", "Assign it in the body.").into());
             }
-            Kind::Row(fields) => fields.iter().map(|field| field.slot).collect(),
             Kind::Record { slot, .. } => vec![*slot],
         };
         // A new frame is all NULL, so only a block that may run again has anything to clear.
@@ -133,21 +136,16 @@ impl Body<'_, '_> {
             Declared::Record => {
                 return Ok(Kind::Record { slot: self.compiler.allocate(1), shapes: vec![], current: None });
             }
-            Declared::RowOf(table) => return self.row_of(table),
-            Declared::Type(written) => match resolve_type(written) {
-                Err(_) if !written.array && self.table_named(&written.as_table())?.is_some() => {
-                    return self.row_of(&written.as_table());
-                }
-                resolved => resolved?,
-            },
-            Declared::TypeOf(source) => match (self.compiler.variable_value(source), &source.qualifier) {
-                (Some(typed), _) => typed.map(|typed| (typed.of, typed.modifier))?,
-                (None, table) => {
-                    let table = table.as_ref().map(|it| self.table_named(&Name::of_table(it))).transpose()?.flatten();
-                    let column = table.as_ref().and_then(|table| table.columns.get(table.column(&source.name)?));
-                    let column = column.ok_or_else(|| syntax_error(format!("invalid type name \"{source}%TYPE\"")))?;
-                    (column.of, column.modifier)
-                }
+            Declared::RowOf(name) => {
+                let found = self.compiler.catalog.type_named(name)?.filter(|(of, _)| of.is_row());
+                found.ok_or_else(|| fail(sqlstate::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")))?
+            }
+            Declared::Type(written) => self.compiler.resolve_type(written)?,
+            Declared::TypeOf(source) => match self.compiler.variable_value(source) {
+                Some(_) if self.compiler.record_slot(source).is_some() => return self.kind(name, &Declared::Record),
+                Some(typed) => typed.map(|typed| (typed.of, typed.modifier))?,
+                None => Error::apart(self.compiler.catalog.type_of_column(source))?
+                    .map_err(|_| syntax_error(format!("invalid type name \"{source}%TYPE\"")))?,
             },
             Declared::Alias(original @ (Written::Parameter(_) | Written::Name(_))) => {
                 let original = self.compiler.expr(original)?;
@@ -155,29 +153,17 @@ impl Body<'_, '_> {
                     original.expr.as_slot().ok_or_else(|| unsupported("an alias for a field", "Use the field."))?;
                 let mut place = Place { slot, ..self.compiler.place(name, original.of, original.modifier) };
                 for variable in &self.compiler.variables {
-                    if let Kind::Scalar(same) = &variable.kind
+                    if let Kind::Scalar(same) | Kind::Row(same, _) = &variable.kind
                         && same.slot == slot
                     {
                         (place.constant, place.not_null) = (same.constant, same.not_null);
                     }
                 }
-                return Ok(Kind::Scalar(place));
+                return Ok(place.into_kind());
             }
             Declared::Alias(_) => return Err(syntax_error("ALIAS FOR takes a parameter or a variable").into()),
         };
-        Ok(Kind::Scalar(self.compiler.place(name, of, modifier)))
-    }
-
-    fn table_named(&mut self, name: &Name) -> Result<Option<Arc<Table>>> {
-        let catalog = &mut self.compiler.catalog;
-        catalog.locate(name)?.map_or(Ok(None), |found| catalog.table(&found))
-    }
-
-    fn row_of(&mut self, table: &Name) -> Result<Kind> {
-        let table = self.compiler.catalog.existing_table(table)?;
-        self.compiler.count_nodes(table.columns.len())?;
-        let fields =
-            table.visible_columns().map(|(_, column)| self.compiler.place(&column.name, column.of, column.modifier));
-        Ok(Kind::Row(fields.collect()))
+        self.compiler.count_nodes(of.shape().map_or(0, |shape| shape.len()))?;
+        Ok(self.compiler.place(name, of, modifier).into_kind())
     }
 }

@@ -8,7 +8,7 @@ mod block;
 mod raise;
 mod result;
 
-use tidemark_value::{Cast, CastContext, Modifier, Type};
+use tidemark_value::{CastContext, Modifier, Type};
 
 use super::variable::{Kind, Place, RowPlaces};
 use super::{Compiler, Typed, Uses};
@@ -115,7 +115,7 @@ impl<'body, 'run> Body<'body, 'run> {
             tree::Step::Assert { condition, message } => self.assert(condition, message.as_ref())?,
             tree::Step::RowCount(name) => {
                 let count = Expr::Coalesce(vec![Expr::Slot(self.row_count), Expr::Constant(0.into())]);
-                Step::Assign(target(&self.compiler.assignable(name)?, Type::Int8), count)
+                Step::Assign(self.compiler.target(&self.compiler.assignable(name)?, Type::Int8)?, count)
             }
         };
         steps.push(step);
@@ -125,8 +125,20 @@ impl<'body, 'run> Body<'body, 'run> {
     fn assignment(&mut self, name: &Name, index: Option<&Written>, value: &Written) -> Result<Step> {
         if index.is_none() && self.compiler.is_record(name) {
             return self.or_null_if_unset(value, |body, value| match (body.compiler.record_slot(name), value) {
+                (None, _)
+                    if let place = body.compiler.assignable(name)?
+                        && !body.is_taken_apart(value, &place) =>
+                {
+                    body.assign(&place, value)
+                }
                 // Its fields keep their places, since this step may be in a branch that is not taken.
                 (Some(slot), Written::Null) => Ok(Step::Assign(plain_target(slot), Expr::NULL)),
+                (Some(_), _)
+                    if !matches!(value, Written::Row(_))
+                        && !matches!(value, Written::Name(row) if body.compiler.is_record(row)) =>
+                {
+                    body.assign_to_record(name, value)
+                }
                 (slot, _) => {
                     let step =
                         body.assign_row(value, |it, columns| it.row_places(std::slice::from_ref(name), columns))?;
@@ -142,14 +154,47 @@ impl<'body, 'run> Body<'body, 'run> {
             .element()
             .ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, format!("\"{name}\" is not an array")))?;
         let (index, element) = (self.lazy_expr(|body| body.compiler.subscript(index))?, self.value(value, element)?);
-        Ok(Step::AssignElement(
-            place.slot,
-            [index, self.compiler.fit(element, place.column.modifier, CastContext::Assignment)?],
-        ))
+        Ok(Step::AssignElement(Box::new((
+            self.compiler.target(&place, place.column.of)?,
+            [place.value().expr, index, element],
+        ))))
+    }
+
+    /// Whether `value` is a row whose fields go to those of `place` one by one, since it is not of the same type.
+    fn is_taken_apart(&self, value: &Written, place: &Place) -> bool {
+        match value {
+            Written::Name(name) if self.compiler.is_record(name) => {
+                !self.compiler.variable_value(name).is_some_and(|it| it.is_ok_and(|it| it.of == place.column.of))
+            }
+            other => matches!(other, Written::Row(_)),
+        }
+    }
+
+    /// Gives the `record` that is called `name` the fields of a value of a composite type.
+    fn assign_to_record(&mut self, name: &Name, value: &Written) -> Result<Step> {
+        let row = self.settled(value)?;
+        let shape =
+            row.of.shape().ok_or_else(|| crate::error::unsupported("this value for a record", "Use SELECT * INTO."))?;
+        let whole = self.compiler.place("", row.of, Modifier::None);
+        let fields = whole.fields(shape);
+        let columns = Vec::from_iter(fields.iter().map(|it| it.column.clone()));
+        let (places, Some((record, number))) = self.compiler.row_places(std::slice::from_ref(name), &columns)? else {
+            unreachable!("a record has a shape")
+        };
+        let mut body = vec![Step::Assign(plain_target(whole.slot), row.expr)];
+        body.extend(
+            places.iter().zip(&fields).map(|(place, field)| Step::Assign(plain_target(place.slot), field.value().expr)),
+        );
+        let is_null = Expr::Same(Box::new([Expr::Slot(whole.slot), Expr::NULL]));
+        body.push(Step::Assign(
+            plain_target(record),
+            Expr::Case(vec![is_null, Expr::NULL, Expr::Constant(number.into())]),
+        ));
+        Ok(Step::Block { label: self.enclosing.len(), body })
     }
 
     fn assign(&mut self, place: &Place, value: &Written) -> Result<Step> {
-        Ok(Step::Assign(target(place, place.column.of), self.value(value, place.column.of)?))
+        Ok(Step::Assign(self.compiler.target(place, place.column.of)?, self.value(value, place.column.of)?))
     }
 
     /// The step that `assign` makes of `value`. If that is a record, it stands for NULL while it has no row.
@@ -198,7 +243,7 @@ impl<'body, 'run> Body<'body, 'run> {
                     expr: expr.clone(),
                     alias: Some(format!("f{number}")),
                 };
-                fields.iter().zip(1..).map(item).collect()
+                self.compiler.without_stars(fields)?.iter().zip(1..).map(item).collect()
             }
             Written::Null => vec![],
             _ => return Err(crate::error::unsupported("this value for a record", "Use SELECT * INTO.").into()),
@@ -207,7 +252,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let columns = columns.unwrap_or_default();
         let (places, shape) = places(self.compiler, &columns)?;
         let unused = self.compiler.allocate(1);
-        (rows.targets, rows.shape) = (self.targets(&places, &columns), shape);
+        (rows.targets, rows.shape) = (self.targets(&places, &columns)?, shape);
         (rows.found, rows.row_count) = (unused, unused);
         Ok(Step::Run(Box::new(rows), RowsAllowed::Any))
     }
@@ -232,11 +277,11 @@ impl<'body, 'run> Body<'body, 'run> {
         })
     }
 
-    fn targets(&mut self, places: &[Place], columns: &[Column]) -> Vec<Target> {
+    fn targets(&mut self, places: &[Place], columns: &[Column]) -> Result<Vec<Target>> {
         let assign = |(index, place): (usize, &Place)| {
             let from = columns.get(index).unwrap_or(&place.column).of;
             self.compiler.note_conversion(from, place.column.of);
-            target(place, from)
+            self.compiler.target(place, from)
         };
         places.iter().enumerate().map(assign).collect()
     }
@@ -258,7 +303,7 @@ impl<'body, 'run> Body<'body, 'run> {
             let columns =
                 columns.as_ref().ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
             let (places, shape) = self.compiler.row_places(names, columns)?;
-            (rows.targets, rows.shape) = (self.targets(&places, columns), shape);
+            (rows.targets, rows.shape) = (self.targets(&places, columns)?, shape);
         }
         Ok((rows, columns))
     }
@@ -382,12 +427,5 @@ fn assigned_names(step: &tree::Step) -> &[Name] {
 }
 
 pub fn plain_target(slot: Slot) -> Target {
-    Target { slot, cast: None, modifier: Modifier::None, not_null: None }
-}
-
-/// For values of type `from`.
-fn target(place: &Place, from: Type) -> Target {
-    let Column { name, of, modifier, .. } = &place.column;
-    let cast = Cast::resolve(from, *of, CastContext::Procedural).filter(|cast| !cast.is_identity());
-    Target { slot: place.slot, cast, modifier: *modifier, not_null: place.not_null.then(|| name.clone()) }
+    Target { slot, cast: None, modifier: Modifier::None, not_null: None, field: None, check: None }
 }

@@ -1,7 +1,9 @@
 //! The three forms of `RETURN`.
 
 use super::{Body, Returns, plain_target};
+use crate::compile::row_value::{row_of, shape_of};
 use crate::error::{Result, fail, sqlstate, syntax_error};
+use crate::plan::Expr;
 use crate::plan::{Head, Step};
 use crate::syntax::tree::{Data, Expr as Written};
 
@@ -23,18 +25,36 @@ impl Body<'_, '_> {
         self.require_set("RETURN QUERY")?;
         self.lazy_step(|body| {
             let (mut rows, columns) = body.rows(statement, &[])?;
-            if !columns.iter().flatten().map(|column| column.of).eq(body.results.iter().map(|place| place.column.of)) {
+            let columns = columns.unwrap_or_default();
+            let row = if let [only] = body.results
+                && only.column.of.is_row()
+            {
+                Some(only.column.of)
+            } else {
+                None
+            };
+            let shape = row.map_or_else(
+                || shape_of(body.results.iter().map(|it| &it.column)),
+                |of| of.shape().cloned().unwrap_or_else(|| shape_of(&columns)),
+            );
+            if !columns.iter().map(|column| column.of).eq(shape.iter().map(|field| field.of)) {
                 let message = "structure of query does not match function result type";
                 return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
             }
             // The output arguments are variables, and must keep their values.
-            let slots: Vec<_> = body.results.iter().map(|_| body.compiler.allocate(1)).collect();
+            let slots: Vec<_> = columns.iter().map(|_| body.compiler.allocate(1)).collect();
             rows.targets = slots.iter().copied().map(plain_target).collect();
-            Ok(Step::Loop {
-                label: body.enclosing.len(),
-                head: Box::new(Head::Rows(Box::new(rows))),
-                body: vec![Step::Emit(slots)],
-            })
+            let emit = match row {
+                None => vec![Step::Emit(slots)],
+                Some(of) => {
+                    let whole = body.compiler.allocate(1);
+                    vec![
+                        Step::Assign(plain_target(whole), row_of(of, &shape, slots.into_iter().map(Expr::Slot))),
+                        Step::Emit(vec![whole]),
+                    ]
+                }
+            };
+            Ok(Step::Loop { label: body.enclosing.len(), head: Box::new(Head::Rows(Box::new(rows))), body: emit })
         })
     }
 
@@ -46,7 +66,9 @@ impl Body<'_, '_> {
             (Some(_), _) if !expected => {
                 return Err(fail(sqlstate::DATATYPE_MISMATCH, "RETURN cannot have a parameter in this function").into());
             }
-            (Some(value), [only]) if only.column.name.is_empty() => self.assign(only, value)?,
+            (Some(value), [only]) if only.column.of.shape().is_none() || !self.is_taken_apart(value, only) => {
+                self.assign(only, value)?
+            }
             // As in PostgreSQL, RETURN NEXT fails on a record that has no row.
             (Some(value), _) if self.returns_set => self.lazy_step(|body| body.assign_results(value))?,
             (Some(value), _) => self.lazy_step(|body| body.or_null_if_unset(value, Self::assign_results))?,
@@ -55,9 +77,13 @@ impl Body<'_, '_> {
     }
 
     fn assign_results(&mut self, value: &Written) -> Result<Step> {
-        let results = self.results;
+        let whole = &self.results[0];
+        if *value == Written::Null {
+            return self.assign(whole, value);
+        }
+        let results = whole.column.of.shape().map_or(vec![], |shape| whole.fields(shape));
         self.assign_row(value, |_, columns| match columns.is_empty() || columns.len() == results.len() {
-            true => Ok((results.to_vec(), None)),
+            true => Ok((results, None)),
             false => Err(fail(sqlstate::DATATYPE_MISMATCH, "returned record type does not match expected record type")),
         })
     }

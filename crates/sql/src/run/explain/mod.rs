@@ -155,7 +155,7 @@ impl Explainer<'_, '_, '_> {
     }
 
     fn generator(&mut self, generator: &Generator, arguments: &[Expr]) -> Result {
-        if let Generator::Routine { callee, .. } = generator {
+        if let Generator::Routine { callee, .. } = generator.source() {
             self.call(*callee, arguments)
         } else {
             self.exprs(arguments)
@@ -287,7 +287,7 @@ impl Explainer<'_, '_, '_> {
     fn steps(&mut self, steps: &[Step]) -> Result {
         steps.iter().try_for_each(|step| match step {
             Step::Assign(_, expr) => self.expr(expr),
-            Step::AssignElement(_, exprs) => self.exprs(exprs),
+            Step::AssignElement(assignment) => self.exprs(&assignment.1),
             Step::Run(rows, _) => self.data(&rows.statement),
             Step::If { arms, otherwise } => {
                 arms.iter().try_for_each(|(condition, body)| self.expr(condition).and_then(|()| self.steps(body)))?;

@@ -27,7 +27,7 @@ impl Lowering<'_> {
         Ok(Schema::AlterTable { name, if_exists: *missing_ok, alterations })
     }
 
-    fn alteration(self, written: &pg::AlterTableCmd, start: usize, table: &Name) -> Checked<Alteration> {
+    pub fn alteration(self, written: &pg::AlterTableCmd, start: usize, table: &Name) -> Checked<Alteration> {
         let pg::AlterTableCmd { name, def, missing_ok, subtype: _, behavior: _, num: _, newowner: _, recurse: _ } =
             written;
         let (name, if_exists, cascade) = (name.clone(), *missing_ok, written.behavior() == DropBehavior::DropCascade);

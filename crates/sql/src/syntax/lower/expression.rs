@@ -53,6 +53,9 @@ impl Lowering<'_> {
         Ok(match inner(written)? {
             NodeEnum::AConst(constant) => self.constant(constant)?,
             NodeEnum::ColumnRef(column) => match column.fields.last().and_then(|last| last.node.as_ref()) {
+                Some(NodeEnum::AStar(_)) if let [table @ .., _, _] = &column.fields[..] => {
+                    Expr::Star(super::names::starred_table(&column.fields[..=table.len()])?)
+                }
                 Some(NodeEnum::AStar(_)) => return Err(unsupported("* in an expression", "Name the columns.")),
                 _ => Expr::Name(column_name(&column.fields)?),
             },

@@ -76,17 +76,17 @@ impl Lowering<'_> {
     fn function_source(self, written: &pg::RangeFunction) -> Checked<Source> {
         let pg::RangeFunction { ordinality, is_rowsfrom, functions, coldeflist, lateral: _, alias: _ } = written;
         refuse(&[(*is_rowsfrom, "ROWS FROM")], "Join the functions on their ordinality.")?;
-        refuse(&[(!coldeflist.is_empty(), "a column definition list")], "Declare the function's output columns.")?;
+        let column = |it: &pg::ColumnDef| Ok((it.colname.clone(), super::names::type_name(required(&it.type_name)?)?));
+        let defined = super::each!(coldeflist, ColumnDef).map(|it| column(it?)).collect::<Checked<_>>()?;
         // Each function is a list of the call and its own column definitions, which only ROWS FROM can have.
         let call = required(&functions.first())?.to_owned();
         if let Some(call) = items(call)?.first()
             && let Expr::Call(call) = self.expr(call)?
             && let Call { name, arguments, named, star: false, distinct: false, filter: None, order_by, .. } = *call
-            && named.is_empty()
             && order_by.is_empty()
         {
-            return Ok(Source::Function { name, arguments, ordinality: *ordinality });
+            return Ok(Source::Function { name, arguments, named, defined, ordinality: *ordinality });
         }
-        Err(unsupported("this form of function in FROM", "Call a function, and pass its arguments in order."))
+        Err(unsupported("this form of function in FROM", "Call a function."))
     }
 }

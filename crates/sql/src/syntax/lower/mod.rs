@@ -32,6 +32,7 @@ mod source;
 mod statement;
 mod table;
 mod upkeep;
+mod user_type;
 mod window;
 mod write;
 

@@ -75,7 +75,10 @@ pub fn type_name(written: &pg::TypeName) -> Checked<TypeName> {
 pub fn element_of_set(written: &pg::TypeName) -> Checked<TypeName> {
     let pg::TypeName { names, pct_type, typmods, array_bounds, setof: _, type_oid: _, typemod: _, location: _ } =
         written;
-    refuse(&[(*pct_type, "%TYPE in a function's signature")], "Name the type.")?;
+    if *pct_type {
+        let column = column_name(names)?;
+        return Ok(TypeName { of_column: Some(column.clone()), ..TypeName::plain(&format!("{column}%TYPE")) });
+    }
     refuse(&[(array_bounds.len() > 1, "an array of arrays")], "Arrays have one dimension.")?;
     let name = match name(names)? {
         Name { qualifier: Some(schema), name } if schema == "pg_catalog" => name,
@@ -86,7 +89,7 @@ pub fn element_of_set(written: &pg::TypeName) -> Checked<TypeName> {
         _ => Err(syntax_error("invalid type modifier")),
     };
     let modifiers = each!(typmods, AConst).map(modifier).collect::<Checked<_>>()?;
-    Ok(TypeName { name, modifiers, array: !array_bounds.is_empty() })
+    Ok(TypeName { name, modifiers, array: !array_bounds.is_empty(), of_column: None })
 }
 
 /// An operator's symbol. All operators are in `pg_catalog`.

@@ -81,7 +81,7 @@ impl Lowering<'_> {
             {
                 return match *self.operand(&access.arg)? {
                     Expr::Call(call) => Ok(Item::Fields(call)),
-                    _ => Err(unsupported("all the fields of this kind of value", "Write table.*.")),
+                    row => Ok(Item::FieldsOf(row)),
                 };
             }
             Ok(Item::One { expr: self.expr(value)?, alias: given(&target.name) })

@@ -26,7 +26,8 @@ const STATEMENTS: &[(&[&str], &str)] = &[
 /// The words that follow CREATE, ALTER or DROP.
 #[rustfmt::skip]
 const OBJECTS: &[(&[&str], &str)] = &[
-    (&["type", "domain"], "Use a plain type with a CHECK."),
+    
+    (&["type"], "Use an enum, a composite type or a domain."),
     (&["procedure"], "Use a function."),
     (&["trigger", "rule"], "Write through a function."),
     (&["database"], "There is one database, tidemark."),

@@ -13,6 +13,8 @@ impl Lowering<'_> {
     pub fn statement(self, written: &NodeEnum) -> Checked<Statement> {
         if let Some(statement) = super::upkeep::statement(written)? {
             return Ok(statement);
+        } else if let Some(statement) = self.type_statement(written)? {
+            return Ok(Statement::Schema(Schema::Type(statement)));
         }
         Ok(match written {
             NodeEnum::CreateStmt(create) => Statement::Schema(Schema::CreateTable(self.create_table(create)?)),

@@ -15,7 +15,7 @@ use crate::syntax::tree::Statement;
 
 /// None if it is any other statement.
 pub fn statement(written: &NodeEnum) -> Checked<Option<Statement>> {
-    let (tag, object, owner) = match written {
+    let (tag, object, role) = match written {
         NodeEnum::VacuumStmt(pg::VacuumStmt { rels, is_vacuumcmd, options }) => {
             let is_known = |option: &pg::DefElem| {
                 let words =
@@ -53,12 +53,16 @@ pub fn statement(written: &NodeEnum) -> Checked<Option<Statement>> {
         },
         _ => return Ok(None),
     };
-    let owner = match owner.roletype() {
-        RoleSpecType::RolespecCstring => Some(owner.rolename.clone()),
+    Ok(Some(Statement::Schema(Schema::ChangeOwner { object, owner: owner(role), tag })))
+}
+
+/// None is the role that runs the statement.
+pub fn owner(role: &pg::RoleSpec) -> Option<String> {
+    match role.roletype() {
+        RoleSpecType::RolespecCstring => Some(role.rolename.clone()),
         RoleSpecType::RolespecPublic => Some("public".to_owned()),
         _ => None,
-    };
-    Ok(Some(Statement::Schema(Schema::ChangeOwner { object, owner, tag })))
+    }
 }
 
 /// If the only command is `OWNER TO`.

@@ -116,9 +116,10 @@ impl Lowering<'_> {
 pub fn column_name(written: &pg::ResTarget) -> Checked<String> {
     match written.indirection.first().map(inner).transpose()? {
         None => Ok(written.name.clone()),
-        // No column has fields, so this was most likely meant as `table.column`.
+        // This was most likely meant as `table.column`.
         Some(NodeEnum::String(_)) => {
-            Err(fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{}\" does not exist", written.name)))
+            Err(fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{}\" does not exist", written.name))
+                .with_hint("To change a field of a composite column, assign its whole value."))
         }
         Some(_) => Err(unsupported("assigning to a part of a column", "Assign the whole value.")),
     }

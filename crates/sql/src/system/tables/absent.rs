@@ -18,12 +18,6 @@ pub static TABLES: &[SystemTable] = &[
         rows: none,
     },
     SystemTable {
-        name: "pg_enum",
-        oid: 3501,
-        columns: "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name",
-        rows: none,
-    },
-    SystemTable {
         name: "pg_range",
         oid: 3541,
         columns: "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid rngcanonical:regproc \

@@ -151,7 +151,8 @@ fn columns(objects: &Objects, rows: &mut Rows) {
             is_identity: yes(column.identity.is_some()), is_updatable: yes(is_writable(table)),
             identity_generation: column.identity.map(|letter| if letter == 'a' { "ALWAYS" } else { "BY DEFAULT" }));
         rows.amend(naming_table(objects, table));
-        rows.amend(measures(column).into_iter().map(|(name, number)| (name, number.into())));
+        rows.amend(super::user_types::naming_type(objects, column.of, column.modifier));
+        rows.amend(measures(column.of, column.modifier).into_iter().map(|(name, number)| (name, number.into())));
         if let Some(sequence) = owned.get(&(table.oid, column.number)) {
             let names = ["identity_start", "identity_increment", "identity_maximum", "identity_minimum"];
             let numbers = [sequence.start, sequence.increment, sequence.max, sequence.min];
@@ -161,15 +162,15 @@ fn columns(objects: &Objects, rows: &mut Rows) {
 }
 
 /// The lengths and precisions that apply to a column's type.
-fn measures(column: &Attribute) -> Vec<(&'static str, i64)> {
+pub(super) fn measures(of: Type, modifier: Modifier) -> Vec<(&'static str, i64)> {
     let binary = |precision| vec![("numeric_precision", precision), ("numeric_precision_radix", 2)];
-    match (column.of, column.modifier) {
+    match (of, modifier.plain()) {
         (Type::Varchar | Type::Bpchar, Modifier::Length(length)) => {
             vec![("character_maximum_length", length.into()), ("character_octet_length", 4 * i64::from(length))]
         }
         (Type::Text | Type::Varchar | Type::Bpchar, _) => vec![("character_octet_length", 1 << 30)],
         (Type::Int2 | Type::Int4 | Type::Int8, _) => {
-            [binary(8 * i64::from(column.of.size())), vec![("numeric_scale", 0)]].concat()
+            [binary(8 * i64::from(of.size())), vec![("numeric_scale", 0)]].concat()
         }
         (Type::Real, _) => binary(24),
         (Type::Float8, _) => binary(53),
@@ -280,7 +281,8 @@ fn foreign_keys(objects: &Objects, rows: &mut Rows) {
 
 fn routines(objects: &Objects, rows: &mut Rows) {
     for routine @ Routine { function, .. } in &objects.routines {
-        let (of, table) = (Type::from_oid(routine.result), objects.relation_of_row_type(routine.result));
+        let table = objects.relation_of_row_type(routine.result);
+        let of = if let ([(_, only)], None) = (&function.results[..], table) { Some(*only) } else { None };
         row!(rows, routine_schema: objects.schema_name(routine.schema), routine_name: &routine.name,
             data_type: of.map_or_else(|| if table.is_some() { "USER-DEFINED" } else { "record" }.to_owned(), data_type),
             type_udt_schema: table.map_or(Some("pg_catalog"), |table| objects.schema_name(table.schema)),
@@ -336,8 +338,12 @@ fn is_writable(table: &Relation) -> bool {
     table.kind == 'r' && table.row_type != 0
 }
 
-fn data_type(of: Type) -> String {
-    if of.element().is_some() { "ARRAY".to_owned() } else { of.to_string() }
+pub(super) fn data_type(of: Type) -> String {
+    match of {
+        _ if of.element().is_some() => "ARRAY".to_owned(),
+        Type::User(user) if !user.is_pseudo() => "USER-DEFINED".to_owned(),
+        _ => of.to_string(),
+    }
 }
 
 fn yes(truth: bool) -> &'static str {

@@ -9,6 +9,7 @@ mod information_schema;
 mod relations;
 mod routines;
 pub mod types;
+mod user_types;
 
 use std::sync::LazyLock;
 
@@ -68,6 +69,7 @@ static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
     let of_catalog = [
         relations::TABLES,
         types::TABLES,
+        user_types::TABLES,
         routines::TABLES,
         extensions::TABLES,
         cluster::TABLES,
@@ -75,7 +77,14 @@ static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
         absent::TABLES,
     ];
     let of_catalog = of_catalog.into_iter().flatten().map(|table| Layout::new(table, CATALOG_SCHEMA));
-    of_catalog.chain(information_schema::TABLES.iter().map(|table| Layout::new(table, INFORMATION_SCHEMA))).collect()
+    of_catalog
+        .chain(
+            information_schema::TABLES
+                .iter()
+                .chain(user_types::STANDARD_TABLES)
+                .map(|table| Layout::new(table, INFORMATION_SCHEMA)),
+        )
+        .collect()
 });
 
 /// As in PostgreSQL, those of `pg_catalog` need no schema, and hide a user's of the same name.

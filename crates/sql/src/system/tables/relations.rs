@@ -78,6 +78,7 @@ pub static TABLES: &[SystemTable] = &[
             dependencies(objects, rows);
             dependencies_on_keys(objects, rows);
             dependencies_of_texts(objects, rows);
+            super::user_types::dependencies(objects, rows);
             dependencies_with_functions(objects, rows);
             super::extensions::dependencies(objects, rows)
         },
@@ -175,7 +176,7 @@ fn classes(objects: &Objects, rows: &mut Rows) {
             _ => (0, 'n'),
         };
         row!(rows, oid: relation.oid, relname: &relation.name, relnamespace: relation.schema, reltype: relation.row_type,
-            relam: method, relfilenode: if relation.kind == 'v' { 0 } else { relation.oid }, relkind: relation.kind,
+            relam: method, relfilenode: if matches!(relation.kind, 'v' | 'c') { 0 } else { relation.oid }, relkind: relation.kind,
             relhasindex: relation.has_indexes, relnatts: relation.columns.last().map_or(0, |last| last.number),
             relchecks: relation.check_count, relhasrules: relation.query.is_some(), relispopulated: !relation.is_unpopulated,
             relhastriggers: relation.has_foreign_keys,
@@ -195,9 +196,9 @@ fn attributes(objects: &Objects, rows: &mut Rows) {
                 attnum: number, attisdropped: true, attlen: -1, atttypmod: -1, attalign: 'i', attstorage: 'x');
         }
         let Storage { is_by_value, alignment, strategy } = Storage::of(column.of);
-        row!(rows, attrelid: relation.oid, attname: &column.name, atttypid: column.of.oid(), attnum: column.number,
-            attlen: i32::from(column.of.size()), attndims: i32::from(matches!(column.of, Type::Array(_))),
-            atttypmod: column.modifier.typmod(), attbyval: is_by_value, attalign: alignment, attstorage: strategy,
+        row!(rows, attrelid: relation.oid, attname: &column.name, atttypid: column.modifier.oid(column.of), attnum: column.number,
+            attlen: i32::from(column.of.size()), attndims: i32::from(column.of.is_array()),
+            atttypmod: super::user_types::own_typmod(column.modifier), attbyval: is_by_value, attalign: alignment, attstorage: strategy,
             attnotnull: column.not_null, atthasdef: column.default.is_some(), attcollation: collation(column.of));
         rows.amend(column.identity.map(|letter| ("attidentity", letter.into())));
         rows.amend(column.is_generated.then(|| ("attgenerated", 's'.into())));
@@ -231,6 +232,7 @@ fn indexes(objects: &Objects, rows: &mut Rows) {
 }
 
 fn constraints(objects: &Objects, rows: &mut Rows) {
+    super::user_types::constraints(objects, rows);
     for (constraint, table) in objects.constraints_of_tables() {
         let foreign = constraint.foreign.as_ref();
         row!(rows, oid: constraint.oid, conname: &constraint.name, connamespace: table.schema, contype: constraint.kind,
@@ -362,6 +364,14 @@ fn dependencies_of_texts(objects: &Objects, rows: &mut Rows) {
         relation.query.iter().for_each(|query| add(class::RULE, rule_oid(relation), query));
         let defaults = relation.columns.iter().filter_map(|column| column.default.as_ref());
         defaults.for_each(|(oid, source)| add(class::DEFAULT, *oid, source));
+    }
+    for defined in &objects.types {
+        defined
+            .stored
+            .domain()
+            .iter()
+            .flat_map(|it| &it.default)
+            .for_each(|source| add(class::TYPE, defined.oid, source));
     }
     for constraint in &objects.constraints {
         constraint.check.iter().for_each(|source| add(class::CONSTRAINT, constraint.oid, source));

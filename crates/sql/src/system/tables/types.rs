@@ -98,7 +98,10 @@ pub fn operator_class(of: Type) -> u32 {
 /// The functions by which PostgreSQL reads and writes each type. Drivers tell arrays and records by these.
 pub fn support_functions() -> &'static BTreeSet<String> {
     static NAMES: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
-        let stems = Type::all().map(function_stem).chain(PSEUDO_TYPES.map(|(_, name)| format!("{name}_")));
+        let stems = Type::all()
+            .map(function_stem)
+            .chain(PSEUDO_TYPES.map(|(_, name)| format!("{name}_")))
+            .chain(["enum_", "domain_"].map(String::from));
         stems.flat_map(|stem| ["in", "out", "recv", "send"].map(|end| format!("{stem}{end}"))).collect()
     });
     &NAMES
@@ -106,14 +109,16 @@ pub fn support_functions() -> &'static BTreeSet<String> {
 
 /// Its name in `pg_type`.
 pub fn catalog_name(of: Type) -> String {
-    format!("{}{}", if matches!(of, Type::Array(_)) { "_" } else { "" }, of.short_name())
+    format!("{}{}", if of.is_array() { "_" } else { "" }, of.short_name())
+}
+
+/// Those that read and write a type, as columns of `pg_type`.
+pub(super) fn functions(stem: &str) -> [(&'static str, tidemark_value::Value); 4] {
+    [("typinput", "in"), ("typoutput", "out"), ("typreceive", "recv"), ("typsend", "send")]
+        .map(|(column, end)| (column, built_in(&format!("{stem}{end}"))))
 }
 
 fn types(objects: &Objects, rows: &mut Rows) {
-    let functions = |stem: &str| {
-        [("typinput", "in"), ("typoutput", "out"), ("typreceive", "recv"), ("typsend", "send")]
-            .map(|(column, end)| (column, built_in(&format!("{stem}{end}"))))
-    };
     for of in Type::all() {
         let Storage { is_by_value, alignment, strategy } = Storage::of(of);
         let array = of.array().ok().filter(|_| of != Type::Unknown);
@@ -129,11 +134,7 @@ fn types(objects: &Objects, rows: &mut Rows) {
         row!(rows, oid: oid, typname: name, typtype: 'p', typcategory: 'P');
         rows.amend(functions(&format!("{name}_")));
     }
-    for relation in objects.relations.iter().filter(|relation| relation.row_type != 0) {
-        row!(rows, oid: relation.row_type, typname: &relation.name, typnamespace: relation.schema, typtype: 'c',
-            typcategory: 'C', typrelid: relation.oid);
-        rows.amend(functions("record_"));
-    }
+    super::user_types::types(objects, rows);
 }
 
 /// As in PostgreSQL, the casts that only print a value or read one are left out.
@@ -163,6 +164,7 @@ fn operator_classes(_: &Objects, rows: &mut Rows) {
     for of in Type::all().filter(|of| of.is_storable() && of.is_indexable() && names.insert(operator_class_name(*of))) {
         row!(rows, oid: operator_class(of), opcmethod: BTREE, opcname: operator_class_name(of), opcintype: of.oid());
     }
+    row!(rows, oid: hashed_oid("enum_ops"), opcmethod: BTREE, opcname: "enum_ops");
     for (name, of) in crate::catalog::ColumnStyle::CLASSES.into_iter().zip([Type::Text, Type::Text, Type::Bpchar]) {
         row!(rows, oid: hashed_oid(name), opcmethod: BTREE, opcname: name, opcintype: of.oid(), opcdefault: false);
     }
@@ -175,7 +177,8 @@ fn access_methods(_: &Objects, rows: &mut Rows) {
 
 fn operator_class_name(of: Type) -> String {
     match of {
-        Type::Array(_) => "array_ops".to_owned(),
+        Type::Array(_) | Type::UserArray(_) => "array_ops".to_owned(),
+        Type::User(_) => "enum_ops".to_owned(),
         Type::Varchar => "text_ops".to_owned(),
         _ => format!("{}_ops", of.short_name()),
     }

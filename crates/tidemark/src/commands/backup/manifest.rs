@@ -362,7 +362,8 @@ impl Manifest {
     pub fn parts_of(&self, table: &Table) -> anyhow::Result<TableParts> {
         let definition =
             self.definitions("table").find(|one| one.name == table.name).context("it has no definition")?;
-        Ok(TableParts::of(&definition.statement, table.version_base.saturating_add(VERSION_STEP + self.age))?)
+        let types = tidemark_sql::DumpedTypes::of(self.definitions("type").map(|it| it.statement.as_str()));
+        Ok(TableParts::of(&definition.statement, &types, table.version_base.saturating_add(VERSION_STEP + self.age))?)
     }
 
     pub fn summary(&self) -> String {

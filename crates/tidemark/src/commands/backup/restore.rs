@@ -30,7 +30,7 @@ use crate::output::{note, say};
 /// The SQLSTATEs and classes that mean that a statement itself is at fault, so that sending it again is of no use.
 const REJECTIONS: [&str; 12] = ["0A", "0L", "22", "23", "2B", "3F", "42", "54", "55000", "55T03", "P0", "XX000"];
 /// The kinds of object that can be told by their names alone.
-const NAMED_KINDS: [&str; 6] = ["schema", "table", "sequence", "function", "view", "role"];
+const NAMED_KINDS: [&str; 7] = ["schema", "type", "table", "sequence", "function", "view", "role"];
 const PLAIN_INDEX: &str = "CREATE INDEX ";
 const ROW_TOO_WIDE: &str = "the values of one row exceed";
 const DOUBTS_HEADING: &str = "These may give wrong answers. Compare them with the old cluster, and mend them by hand:";

@@ -41,6 +41,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
         let (manifest, mut made) = (self.manifest, Made { tables: Vec::new(), indexes: Vec::new() });
         self.in_any_order("schema", manifest.definitions("schema"), "")?;
         self.in_any_order("extension", manifest.definitions("extension"), "")?;
+        self.in_any_order("type", manifest.definitions("type"), "")?;
         for table in &manifest.tables {
             let object = format!("table {}, with its {} rows in {}", table.name, table.rows, table.file);
             let close = format!("; {}", table.closing_statement(true));
@@ -72,6 +73,9 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
     /// `lacking_rows` names the tables that could not be filled.
     pub fn after_rows(&mut self, made: &Made, lacking_rows: &[&str]) -> anyhow::Result<()> {
         let manifest = self.manifest;
+        for Definition { statement, .. } in manifest.definitions("domain rule") {
+            self.define_or_list(statement, statement)?;
+        }
         for (table, parts) in &made.tables {
             self.defaults_and_checks(table, &parts.alterations)?;
         }

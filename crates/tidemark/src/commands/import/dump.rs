@@ -204,6 +204,8 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
         },
         NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
         NodeEnum::CommentStmt(_) | NodeEnum::RefreshMatViewStmt(_) => Kind::Late(None),
+        // `pg_dump` writes this only for a constraint that is NOT VALID, which the rows need not pass.
+        NodeEnum::AlterDomainStmt(_) => Kind::Late(None),
         NodeEnum::SelectStmt(select) => kind_of_call(select).context("pg_dump writes no such query")?,
         NodeEnum::InsertStmt(_) => bail!("the rows must be in COPY's format; dump again without --inserts"),
         NodeEnum::DropStmt(_) => bail!("an import drops nothing; dump again without --clean"),

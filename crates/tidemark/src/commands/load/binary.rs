@@ -29,7 +29,8 @@ fn encode(record: &[u8], types: &[Type], packs_arrays: bool) -> anyhow::Result<V
             data.extend(NULL_LENGTH.to_be_bytes());
             continue;
         }
-        let mut encoded = Vec::new();
+        // A restore sends a value of a user's type as text.
+        let (of, mut encoded) = (of.as_sent(false), Vec::new());
         match wire::read_text(of, &String::from_utf8(unescape(field))?)? {
             Value::Array(elements) if packs_arrays => wire::write_packed_array(&elements, &mut encoded),
             value => wire::write_binary(&value, of, &mut encoded),

@@ -200,6 +200,9 @@ impl Search<'_> {
 
 /// An array's short name is its element's.
 fn type_name(of: Type) -> String {
+    if of.user().is_some() {
+        return of.to_string();
+    }
     format!("{}{}", quoted(of.short_name()), if of.element().is_some() { "[]" } else { "" })
 }
 
