@@ -136,6 +136,12 @@ pub trait Access: ClusterView {
         Ok(Vec::new())
     }
 
+    /// If it has written no row: the sites to which it would have been forwarded, had it written those that it has read. An
+    /// earlier try under its request id may have committed at one of them.
+    fn other_destinations(&self) -> Vec<SiteId> {
+        Vec::new()
+    }
+
     /// The next few keys, `after` this one, of the request ids that have left a sign in the rows which this site writes. There are
     /// none unless the key's own site is retired or [away](Self::read_without). Otherwise there are none only at the end.
     fn traceable_requests(&mut self, _after: &[u8]) -> Result<Vec<Bytes>, Stop> {

@@ -11,6 +11,21 @@ pub trait ClusterView {
     /// The site that this runs at.
     fn site(&self) -> SiteId;
 
+    /// The site that the client is connected to. What a statement means goes by this one, wherever it runs.
+    fn client_site(&self) -> SiteId {
+        self.site()
+    }
+
+    /// The site whose rows it may write. That is another only for a snapshot on which a forwarded block is rehearsed.
+    fn writing_site(&self) -> SiteId {
+        self.site()
+    }
+
+    /// The site at which the client's transaction could write `fragment`, if it cannot here.
+    fn destination(&self, _fragment: Fragment) -> Option<SiteId> {
+        None
+    }
+
     /// Whether this site holds these rows. That includes report copies, even for a transaction that may not read them: it must be
     /// refused, and not see fewer rows.
     fn holds(&self, fragment: Fragment) -> bool;

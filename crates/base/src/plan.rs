@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Format, LayoutId, NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
 
+const DESTINATIONS_IN_TOUCH_MAX: usize = 8;
+
 /// Only the placement bears on safety. The rest is about speed.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -98,6 +100,10 @@ impl Plan {
     /// joined to the first, and all keep one time even if some share no rows. A client may bring a position from any of them.
     pub fn neighbours(&self, site: SiteId) -> BTreeSet<SiteId> {
         let mut neighbours = self.partners(site);
+        // A forwarded write then finds the way known. With more of them, a site keeps in touch with those that it uses.
+        neighbours.extend(
+            Some(self.destinations(site)).filter(|all| all.len() <= DESTINATIONS_IN_TOUCH_MAX).into_iter().flatten(),
+        );
         let order: Vec<_> = self.placement.sites().collect();
         for pair in order.windows(2).filter(|pair| pair.contains(&site)) {
             if !self.partners(pair[1]).iter().any(|&partner| self.placement.is_above(partner, pair[1])) {
@@ -212,6 +218,11 @@ pub struct Settings {
     #[n(15)]
     #[serde(skip)]
     pub backup: Option<crate::BackupSettings>,
+    /// A section of its own too. It is never empty, and counts from format 12. By default there is none: with it an application
+    /// works at any port, but a captured node at a sending site can write at the owner. See journal/forwarded-writes.md.
+    #[n(21)]
+    #[serde(skip)]
+    pub accepts_writes: Option<crate::AcceptedWrites>,
 }
 
 fn none_if_empty<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<BTreeSet<String>>, D::Error> {
@@ -238,6 +249,7 @@ impl Default for Settings {
             log_min_duration_statement: Default::default(),
             outages: OutagePolicy::default(),
             backup: None,
+            accepts_writes: None,
         }
     }
 }

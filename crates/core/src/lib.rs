@@ -12,6 +12,7 @@ mod context;
 mod detours;
 mod disk;
 mod driver;
+mod forwarding;
 mod gateway;
 #[cfg(debug_assertions)]
 mod holding_back;
@@ -57,8 +58,8 @@ pub use run::Budget;
 #[cfg(debug_assertions)]
 pub use run::audit::audit_reused_runs;
 pub use status::{
-    ChangeStatus, ClockOffset, CopyStatus, DetourStatus, FenceStatus, LaneStatus, LateTable, LeaderStatus,
-    OutageStatus, PlacementStatus, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
+    ChangeStatus, ClockOffset, CopyStatus, DetourStatus, FenceStatus, ForwardingStatus, LaneStatus, LateTable,
+    LeaderStatus, OutageStatus, PlacementStatus, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
 };
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{

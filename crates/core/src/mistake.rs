@@ -17,6 +17,8 @@ use crate::context::Context;
 pub enum Mistake {
     /// A holder reads keys that it has promised not to.
     IgnoreFence,
+    /// A host takes a late copy of a forwarded request for a new one.
+    ForgetForwardedRequest,
     /// A node goes on in a format that its program does not know.
     IgnoreFormat,
     /// A new leader lets go the answers that were waiting for holders.

@@ -12,6 +12,8 @@ pub struct Waits {
     pub own: Vec<(Ticket, Wait, Option<Trace>)>,
     /// If it leads: every member's requests, with the sites that they wait for.
     pub led: Vec<(Trace, Wait, Vec<SiteId>)>,
+    /// This node's requests that run at other sites.
+    pub forwarded: Vec<(Ticket, SiteId)>,
 }
 
 /// How the leader knows a request.
@@ -48,6 +50,7 @@ pub enum Wait {
     Fence,
     Grant,
     Holders,
+    Owner,
     SchemaChange,
     Validation,
 }
@@ -77,6 +80,7 @@ impl Wait {
             Self::Fence => ("Site", "Fence"),
             Self::Grant => ("Site", "Grant"),
             Self::Holders => ("Site", "Holders"),
+            Self::Owner => ("Site", "Owner"),
             Self::SchemaChange => ("Site", "SchemaChange"),
             Self::Validation => ("Site", "Validation"),
         }

@@ -11,7 +11,14 @@ const LARGE_WRITE_ROWS: u64 = 1000;
 const REMEMBERED_MAX: usize = 64;
 
 /// Is told of a statement, and if that is a large write, of the rows that its transaction has written by then.
-pub type Auditor = fn(user: &str, process_id: u32, &Statement, Option<u64>);
+pub type Auditor = fn(Author, &Statement, Option<u64>);
+
+pub struct Author<'a> {
+    pub user: &'a str,
+    pub process_id: u32,
+    /// The other site that has forwarded the transaction. The process is one of that site's.
+    pub from_site: Option<&'a str>,
+}
 
 pub(crate) struct Audit {
     auditor: Auditor,
@@ -77,7 +84,7 @@ impl Audit {
     }
 
     /// `report` is of a run that may commit.
-    pub fn note(&self, program: &Program, report: &Report) {
+    pub fn note(&self, program: &Program, report: &Report, from_site: Option<&str>) {
         let (mut is_new, undone) = (None, Undone::of(&program.calls));
         for (index, call) in program.calls.iter().enumerate() {
             let place = report.large_writes.binary_search_by_key(&index, |&(call, _)| call);
@@ -89,7 +96,7 @@ impl Audit {
                 && *is_new.get_or_insert_with(|| self.remember(program))
             {
                 let user = program.identity.as_ref().map_or(&self.founder, |identity| &identity.name);
-                (self.auditor)(user, program.process_id, &call.statement, rows);
+                (self.auditor)(Author { user, process_id: program.process_id, from_site }, &call.statement, rows);
             }
         }
     }

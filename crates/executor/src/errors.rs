@@ -82,3 +82,9 @@ pub fn setval_rolled_back() -> SqlError {
     SqlError::new(sqlstate::WARNING, "setval may have been rolled back with its transaction")
         .with_hint("Call it again.")
 }
+
+pub fn forwarded_change(owner: &str) -> SqlError {
+    let message =
+        format!("permission denied: a transaction that is forwarded to {owner} may not change the schema or roles");
+    SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_hint("Make that change in a transaction of its own.")
+}

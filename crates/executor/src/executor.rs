@@ -7,7 +7,8 @@ use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
 use crate::audit::{Audit, Auditor};
-use crate::program::encode;
+use crate::forwarded::{self, CertificatePolicy};
+use crate::program::{Destinations, encode};
 use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, rights_of};
 
 /// Answers travel in the site's log.
@@ -22,6 +23,7 @@ pub struct SqlExecutor {
     /// Otherwise a long run reads the clock now and then, to correct the engine's estimates of its time.
     is_without_stopwatch: bool,
     audit: Option<Audit>,
+    needs_certificates: Option<CertificatePolicy>,
 }
 
 impl SqlExecutor {
@@ -35,7 +37,13 @@ impl SqlExecutor {
             engine: Engine::with_founder(founder),
             is_without_stopwatch: false,
             audit: Some(Audit::new(auditor, founder)),
+            needs_certificates: None,
         }
+    }
+
+    /// While administrators need certificates, it runs none of their transactions for another site.
+    pub fn with_certificate_policy(self, needs_certificates: CertificatePolicy) -> Self {
+        Self { needs_certificates: Some(needs_certificates), ..self }
     }
 
     /// For the simulator, in which nothing may depend on real time.
@@ -65,6 +73,12 @@ impl SqlExecutor {
             Ok(rights) => rights,
             Err(error) => return Ok(Report::failed(error)),
         };
+        if access.client_site() != access.site()
+            && let Err(error) =
+                Error::apart(forwarded::admit(program, rights, self.needs_certificates.as_ref(), access))?
+        {
+            return Ok(Report::failed(error));
+        }
         if let [call] = &program.calls[..]
             && let Input::Reservation(demands) = &call.input
         {
@@ -83,6 +97,12 @@ impl SqlExecutor {
         let report = replay(run, program, access)?;
         if let Some(refusal) = request_id.look_elsewhere(program.identity.as_deref(), program.commit, access)? {
             return Ok(refusal);
+        }
+        if matches!(report.end, End::Done | End::Failed(_))
+            && let sites = access.other_destinations()
+            && !sites.is_empty()
+        {
+            return Ok(Report { other_destinations: Some(Box::new(Destinations(sites))), ..report });
         }
         if program.commit && matches!(report.end, End::Done) {
             let record = request_id.record(program.identity.as_deref(), &report.answers, access);
@@ -108,7 +128,8 @@ impl Executor for SqlExecutor {
         };
         let report = self.run_once(&program, access)?;
         if let Some(audit) = self.audit.as_ref().filter(|_| program.commit && matches!(report.end, End::Done)) {
-            audit.note(&program, &report);
+            let from = Some(access.client_site()).filter(|&site| site != access.site());
+            audit.note(&program, &report, from.map(|site| access.placement().site_name(site)));
         }
         Ok(Verdict {
             commit: program.commit && matches!(report.end, End::Done | End::Reserved(_) | End::Claimed(_)),

@@ -139,6 +139,18 @@ impl ClusterView for Guard<'_> {
         self.inner.site()
     }
 
+    fn client_site(&self) -> SiteId {
+        self.inner.client_site()
+    }
+
+    fn writing_site(&self) -> SiteId {
+        self.inner.writing_site()
+    }
+
+    fn destination(&self, fragment: Fragment) -> Option<SiteId> {
+        self.inner.destination(fragment)
+    }
+
     fn keeper_of_locks(&self) -> Option<Keeper> {
         self.inner.keeper_of_locks()
     }

@@ -7,6 +7,7 @@ mod audit;
 mod copy_reader;
 pub mod errors;
 mod executor;
+mod forwarded;
 mod guard;
 mod panics;
 mod program;
@@ -16,7 +17,7 @@ mod rights;
 mod run;
 mod stopwatch;
 
-pub use audit::{Auditor, is_large_write};
+pub use audit::{Auditor, Author, is_large_write};
 pub use copy_reader::{BINARY_SIGNATURE, CopyReader};
 pub use executor::SqlExecutor;
 pub use guard::{Guard, Notes, Read, culprit};

@@ -213,10 +213,18 @@ pub struct Report {
     /// [`Answer::guesses`], for the call that failed.
     #[n(4)]
     pub guesses: Option<Box<Guesses>>,
+    /// Set, from format 12, if it has written nothing and has not used its request id up, because these sites must be asked first.
+    /// See [`tidemark_base::Access::other_destinations`].
+    #[n(8)]
+    pub other_destinations: Option<Box<Destinations>>,
     /// The calls of a finished run that are [large writes](crate::is_large_write), each with the rows written up to its end.
     #[cbor(skip)]
     pub large_writes: Vec<(usize, u64)>,
 }
+
+#[derive(Debug, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Destinations(pub Vec<tidemark_base::SiteId>);
 
 #[derive(Debug, Encode, Decode)]
 pub enum End {
@@ -284,12 +292,15 @@ pub struct Answer {
     /// See [`tidemark_sql::take_changed_rows`].
     #[n(8)]
     pub changed_rows: Option<BTreeMap<u64, u64>>,
-    /// Those of its functions and cascades too. A small number is left out, so that a booking's answer is no longer for it.
+    /// Those of its functions and cascades too. A small number is left out unless it was forwarded and can write, so that a booking's answer is no longer for it.
     #[n(9)]
     pub rows_written: Option<u64>,
     /// For [`Call::guesses`]. A run that commits has no use for them.
     #[n(10)]
     pub guesses: Option<Box<Guesses>>,
+    /// For [`Call::shown`]. Likewise.
+    #[n(11)]
+    pub shown: Option<Shown>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -306,9 +317,6 @@ pub struct Answer {
     pub can_change_rows: bool,
     #[cbor(skip)]
     pub counters_seen: Option<Box<CountersSeen>>,
-    /// For [`Call::shown`].
-    #[cbor(skip)]
-    pub shown: Option<Shown>,
     /// Only kept on a snapshot.
     #[cbor(skip)]
     pub notes: Notes,
@@ -502,7 +510,15 @@ impl Call {
 
 impl Report {
     pub fn new(answers: Vec<Answer>, end: End) -> Self {
-        Self { answers, end, last_values: None, unused_locks: None, guesses: None, large_writes: Vec::new() }
+        Self {
+            answers,
+            end,
+            last_values: None,
+            unused_locks: None,
+            guesses: None,
+            other_destinations: None,
+            large_writes: Vec::new(),
+        }
     }
 
     pub fn failed(error: SqlError) -> Self {

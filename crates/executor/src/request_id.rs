@@ -26,6 +26,7 @@ use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, WRITE_TIME, inherited};
 use tidemark_value::{Type, Value};
 
 use crate::executor::ANSWER_BYTES_MAX;
+use crate::program::Destinations;
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
 
@@ -444,7 +445,8 @@ impl RequestId {
                 };
                 if !is_other {
                     let error = errors::request_ran_elsewhere(access.placement().site_name(home), used.position);
-                    return Ok(Some(Report::failed(error)));
+                    let other_destinations = Some(Box::new(Destinations(vec![home])));
+                    return Ok(Some(Report { other_destinations, ..Report::failed(error) }));
                 }
             }
         }

@@ -6,7 +6,7 @@ use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE
 use tidemark_sql::{
     Caller, Draws, Engine, Error, Group, Notice, Rights, Severity, Tag, take_changed_rows, take_counter_conflict,
 };
-use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
+use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, Statement, error_digest, rights};
@@ -88,7 +88,7 @@ impl Run<'_> {
                 }
                 (Ok(answer), Some(seen)) if answer.digest() == seen => continue,
                 (Err(error), Some(seen)) if error_digest(&error) == seen => continue,
-                (_, Some(_)) => End::Changed { call: index, reads: guard.into_notes().reads },
+                (result, Some(_)) => end_of_other_answer(index, result.err(), guard),
                 _ if answer_bytes > self.answer_bytes_max => {
                     End::Failed(errors::answers_too_large(self.answer_bytes_max))
                 }
@@ -106,7 +106,7 @@ impl Run<'_> {
             let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
             let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
             let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
-            return Ok(Report { answers, end, last_values, unused_locks, guesses, large_writes: Vec::new() });
+            return Ok(Report { last_values, unused_locks, guesses, ..Report::new(answers, end) });
         }
         if shortfalls.is_empty() && !program.commit {
             shortfalls = asides;
@@ -136,7 +136,7 @@ impl Run<'_> {
             guesses: Some(guesses),
             may_spool,
             has_counters: self.has_counters && !call.read_only,
-            may_be_replayed: self.is_on_snapshot && call.seen.is_none(),
+            may_be_replayed: (self.is_on_snapshot || !program.commit) && call.seen.is_none(),
             shown: call.shown.as_ref(),
             ..Caller::default()
         }
@@ -154,7 +154,7 @@ impl Run<'_> {
     /// still show its catalog.
     fn allow_mending(self, call: &Call, access: &mut dyn Access) -> Result<(), Stop> {
         let is_asked = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
-        let is_mending = self.rights.level == Group::Administrator && is_asked();
+        let is_mending = self.rights.level == Group::Administrator && is_asked() && !is_forwarded(access);
         access.use_unaccepted_rows(is_mending);
         let away = is_mending.then(|| changed(call.settings.as_deref(), WITHOUT_SITES)).flatten();
         let away = away.into_iter().flat_map(|names| names.split(','));
@@ -373,10 +373,22 @@ fn roll_back_after(calls: &[Call], access: &mut dyn Access) {
 /// Reading a report copy is different. The same call is allowed until the transaction writes, so no retry would help.
 fn is_about_ownership(stop: &Stop, access: &dyn Access) -> bool {
     match *stop {
+        _ if is_forwarded(access) => false,
         Stop::NotOwned(_) => true,
         Stop::NotHeld(fragment) => access.placement().holding(access.site(), fragment).is_none(),
         _ => false,
     }
+}
+
+/// For a `call` that has not given the answer that was seen.
+fn end_of_other_answer(call: usize, error: Option<SqlError>, guard: Guard) -> End {
+    // The site that gave that answer holds other rows than this one, so no retry would help.
+    let is_unchecked = |error: &SqlError| error.code == sqlstate::NO_COPY_HELD && is_forwarded(&guard);
+    error.filter(is_unchecked).map_or_else(|| End::Changed { call, reads: guard.into_notes().reads }, End::Failed)
+}
+
+fn is_forwarded(access: &dyn Access) -> bool {
+    access.client_site() != access.writing_site()
 }
 
 fn session_facts(program: &Program, call: &Call) -> SessionFacts {
@@ -393,7 +405,8 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
 
 /// Adds what `guard` has seen the call do.
 fn with_findings(answer: Answer, guard: Guard) -> Answer {
-    let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
+    let is_reported = |&rows: &u64| rows >= REPORTED_ROWS_MIN || is_forwarded(&guard) && (rows > 0 || answer.can_write);
+    let rows_written = Some(guard.rows_written).filter(is_reported);
     let (has_written, notes) = (guard.has_written_any, guard.into_notes());
     let is_fruitless = answer.is_fruitless && !has_written && (answer.can_change_rows || notes.for_update.is_empty());
     Answer { rows_written, notes, is_fruitless, ..answer }

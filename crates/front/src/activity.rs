@@ -86,6 +86,7 @@ impl Connections {
             WaitEvent { kind: kind.into(), name: name.into(), sites: sites.into_iter().map(Into::into).collect() }
         };
         let requests = FxHashMap::from_iter(waits.own.into_iter().map(|(ticket, wait, trace)| (ticket, (wait, trace))));
+        let forwarded = FxHashMap::from_iter(waits.forwarded);
         let offset = self.0.wall_offset(wall.0 - now.0.cast_signed());
         let time = |moment: Moment| Timestamp(moment.0.cast_signed() + offset);
         let clients = self.0.all().into_iter().map(|(process_id, entry)| {
@@ -93,6 +94,9 @@ impl Connections {
                 (entry.caller.watch.look(), &entry.caller);
             let request = entry.ticket().map(|ticket| requests.get(&ticket).copied().unwrap_or((Wait::Commit, None)));
             let (wait, trace) = match (progress.wait(), request) {
+                _ if let Some(&site) = entry.ticket().and_then(|it| forwarded.get(&it)) => {
+                    (Some(event(Wait::Owner, &[site])), None)
+                }
                 (Some((wait, site)), _) => (Some(event(wait, site.as_slice())), None),
                 (None, Some((wait, trace))) => (Some(event(wait, &[])), trace),
                 (None, None) => (None, None),

@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 
 use tidemark_base::{LoggedKinds, Position, Settings as ClusterSettings};
-use tidemark_executor::{Answer, Call, Input, SqlExecutor, Statement, is_large_write};
+use tidemark_executor::{Answer, Author, Call, Input, SqlExecutor, Statement, is_large_write};
 use tidemark_session::settings::Settings;
 use tidemark_session::{Ran, Standing};
 use tidemark_sql::{Tag, outline};
@@ -60,10 +60,14 @@ pub fn audited_executor(founder: &str) -> SqlExecutor {
     SqlExecutor::with_founder(founder, audit_before_commit)
 }
 
-fn audit_before_commit(user: &str, process_id: u32, statement: &Statement, rows_in_transaction: Option<u64>) {
+fn audit_before_commit(
+    Author { user, process_id, from_site }: Author,
+    statement: &Statement,
+    rows_in_transaction: Option<u64>,
+) {
     let what = if statement.changes_schema() { CHANGE } else { LARGE_WRITE };
     let statement = outline::for_log(&statement.text);
-    tracing::info!(target: AUDIT, user, process_id, outcome = "may commit", rows_in_transaction, statement, "{what}");
+    tracing::info!(target: AUDIT, user, process_id, from_site, outcome = "may commit", rows_in_transaction, statement, "{what}");
 }
 
 impl Ledger {
@@ -83,7 +87,7 @@ impl Ledger {
     }
 
     pub fn end(&mut self, by: &Registration, ran: &Ran, statements: &Statements, cluster: &ClusterSettings) {
-        let Ran { answers, error, standing, position, wait, settings } = *ran;
+        let Ran { answers, error, standing, position, ran_at, wait, settings } = *ran;
         let failure = error.map(Fate::of_error);
         // An error is that of the first call without an answer. If all have one, it is COMMIT's, and the last takes the blame.
         // With none at all, any of them may be the cause, or have taken effect.
@@ -117,7 +121,16 @@ impl Ledger {
             let sqlstate = || error.filter(|_| fate != Fate::Succeeded).map(tracing::field::display);
             if is_slow {
                 let (duration_ms, statement) = (wait.as_micros() as f64 / 1e3, outline::for_log(&statement.text));
-                log!(STATEMENT_LOG, by, duration_ms, together = count, sqlstate = sqlstate(), statement, "duration");
+                log!(
+                    STATEMENT_LOG,
+                    by,
+                    duration_ms,
+                    ran_at,
+                    together = count,
+                    sqlstate = sqlstate(),
+                    statement,
+                    "duration"
+                );
             }
             let before = open.rows_written;
             open.rows_written += rows_written;
@@ -133,7 +146,18 @@ impl Ledger {
             let (rows, rows_in_transaction) = ((rows_written > 0).then_some(rows_written), open.rows_written);
             let rows_in_transaction = (before > 0).then_some(rows_in_transaction);
             let (position, statement) = (position.map(tracing::field::display), outline::for_log(&statement.text));
-            log!(AUDIT, by, outcome, sqlstate = sqlstate(), position, rows, rows_in_transaction, statement, "{what}");
+            log!(
+                AUDIT,
+                by,
+                outcome,
+                sqlstate = sqlstate(),
+                position,
+                ran_at,
+                rows,
+                rows_in_transaction,
+                statement,
+                "{what}"
+            );
             open.is_owed_end |= standing == Standing::Open;
         }
         self.running.shrink_to(IDLE_CAPACITY_MAX);
@@ -141,20 +165,20 @@ impl Ledger {
             self.refused = self.open.first;
         }
         if standing != Standing::Open {
-            self.close(by, outcome, position);
+            self.close(by, outcome, position, ran_at);
         }
     }
 
     /// A transaction that no run has ended has had no effect.
     pub fn forget(&mut self, by: &Registration) {
-        self.close(by, "rolled back", None);
+        self.close(by, "rolled back", None, None);
     }
 
-    fn close(&mut self, by: &Registration, outcome: &str, position: Option<Position>) {
+    fn close(&mut self, by: &Registration, outcome: &str, position: Option<Position>, ran_at: Option<&str>) {
         let Open { is_owed_end, rows_written: rows_in_transaction, .. } = std::mem::take(&mut self.open);
         if is_owed_end {
             let position = position.map(tracing::field::display);
-            log!(AUDIT, by, outcome, position, rows_in_transaction, "the end of an audited transaction");
+            log!(AUDIT, by, outcome, position, ran_at, rows_in_transaction, "the end of an audited transaction");
         }
     }
 }

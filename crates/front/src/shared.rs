@@ -79,6 +79,7 @@ impl Front {
             backend,
             sessions: Arc::new(Shared {
                 executor,
+                forwarded: Default::default(),
                 limits: config.limits.clone(),
                 memory,
                 forecast: Default::default(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Ids, PlacementSpec, Plan, Settings};
+use tidemark_base::{AcceptedWrites, Ids, PlacementSpec, Plan, Settings};
 
 use crate::NodeAddresses;
 
@@ -110,6 +110,19 @@ impl Cluster {
         }
     }
 
+    /// Leaves out the senders that are no sites or write the rows themselves, and the lines that are then empty.
+    pub(crate) fn without_idle_senders(&self, mut accepted: AcceptedWrites) -> Option<AcceptedWrites> {
+        accepted.retain(|owner, senders| {
+            senders.retain(|sender| self.site(sender).is_some() && !self.writers(owner).contains(&sender));
+            !senders.is_empty()
+        });
+        Some(accepted).filter(|accepted| !accepted.is_empty())
+    }
+
+    fn drop_idle_senders(&mut self) {
+        self.settings.accepts_writes = self.settings.accepts_writes.take().and_then(|it| self.without_idle_senders(it));
+    }
+
     /// This cluster once `site` has been retired. The planner is free to choose its order.
     pub fn retiring(&self, site: &str, heir: &str) -> Self {
         let kept: Vec<_> = (0..self.sites.len()).filter(|&index| self.sites[index].name != site).collect();
@@ -123,7 +136,9 @@ impl Cluster {
         settings.admin_sites.remove(site);
         let round_trips = kept.iter().map(trips_from).collect();
         let rest = Self { sites, round_trips, settings, order: None, ..self.clone() };
-        Self { groups, copies, report_copies, ids, heirs, standbys, ..rest }
+        let mut file = Self { groups, copies, report_copies, ids, heirs, standbys, ..rest };
+        file.drop_idle_senders();
+        file
     }
 
     /// The file of `plan`, in which an idle site is still an ordinary one. What a plan does not say is taken from this file.
@@ -162,6 +177,7 @@ impl Cluster {
             id: self.id.clone(),
             restored: None,
         };
+        file.drop_idle_senders();
         // Between two changes of a retirement the order may have waits that no file may ask for.
         if Self::parse(&file.to_toml()).is_err() {
             file.order = None;

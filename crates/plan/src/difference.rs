@@ -11,6 +11,7 @@ pub fn describe_change(old: &Plan, new: &Plan) -> Vec<String> {
     describe_sites(old, new, &mut lines);
     describe_copies(&old.placement, &new.placement, &mut lines);
     describe_waits(old, new, &mut lines);
+    describe_accepted_writes(old, new, &mut lines);
     let [before, after] = [old, new].map(|plan| toml::Table::try_from(&plan.settings).expect("settings are a table"));
     let changed = after.iter().filter(|&(key, value)| before[key] != *value);
     lines.extend(changed.map(|(key, value)| format!("Set {key} to {value}, from {}.", before[key])));
@@ -26,6 +27,16 @@ pub fn describe_change(old: &Plan, new: &Plan) -> Vec<String> {
         lines.push("Send some streams by other routes.".into());
     }
     lines
+}
+
+fn describe_accepted_writes(old: &Plan, new: &Plan, lines: &mut Vec<String>) {
+    for (one, other, verb) in [(new, old, "Let"), (old, new, "No longer let")] {
+        for (owner, senders) in one.settings.accepts_writes.iter().flatten() {
+            let kept = other.settings.accepts_writes.as_ref().and_then(|all| all.get(owner));
+            let changed = Vec::from_iter(senders.iter().filter(|sender| kept.is_none_or(|it| !it.contains(*sender))));
+            lines.extend((!changed.is_empty()).then(|| format!("{verb} {} send writes to {owner}.", join(changed))));
+        }
+    }
 }
 
 fn describe_sites(old: &Plan, new: &Plan, lines: &mut Vec<String>) {

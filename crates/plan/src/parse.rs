@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::Deserialize;
-use tidemark_base::{Ids, LayoutId};
+use tidemark_base::{AcceptedWrites, Ids, LayoutId};
 use toml::{Spanned, Value};
 
 use crate::graph::Graph;
@@ -52,6 +52,7 @@ struct File {
     groups: Section<Vec<Name>>,
     retired: Section<Name>,
     standby: Section<Name>,
+    accepts_writes: Section<Vec<Name>>,
     copies: Section<Section<Vec<Name>>>,
     report_copies: Section<Section<Vec<Name>>>,
     home_copies: Section<Section<Vec<Name>>>,
@@ -108,6 +109,7 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     for (key, value) in in_file_order(&file.settings) {
         read_setting(key.get_ref(), value, &mut cluster).or_else(|message| mistake(key.span(), message))?;
     }
+    cluster.settings.accepts_writes = read_accepted_writes(&file, &sites, &cluster)?;
     cluster.restored = file.ids.restored;
     let backup =
         file.backup.map(|it| it.get_ref().read().or_else(|why| mistake(it.span(), format!("[backup]: {why}"))));
@@ -288,11 +290,7 @@ fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster:
                 }
                 continue;
             }
-            if !cluster.writers(owner.get_ref()).iter().all(|&writer| sites.0.contains_key(writer)) {
-                let message =
-                    format!("`{owner}` is not a site or a group; correct it, or add it to [sites] or [groups]");
-                return mistake(owner.span(), message);
-            }
+            check_owner(owner, sites, cluster)?;
             let owner = owner.get_ref();
             of_table.insert(owner.clone(), read_holders(table, owner, true, holders, sites, cluster)?);
         }
@@ -313,8 +311,46 @@ fn read_standbys(file: &File, sites: &SiteNames, cluster: &Cluster) -> Result<BT
     Ok(file.standby.iter().map(|(owner, standby)| (owner.get_ref().clone(), standby.get_ref().clone())).collect())
 }
 
-/// A group stands for its members, and [`ALL`] for every site. Those that already hold the rows are left out, unless the
-/// line names both them and the owner, which is a mistake.
+/// The lines are as under `[copies]`, but may name an owner's own writers, since a site can become one.
+fn read_accepted_writes(file: &File, sites: &SiteNames, cluster: &Cluster) -> Result<Option<AcceptedWrites>, Mistake> {
+    let mut accepted = AcceptedWrites::new();
+    for (owner, senders) in in_file_order(&file.accepts_writes) {
+        let senders = expand(senders, sites, cluster)?;
+        if owner.get_ref() == ALL {
+            let owners = sites.0.keys().chain(cluster.heirs.keys());
+            for owner in owners.filter(|owner| !file.accepts_writes.contains_key(owner.as_str())) {
+                accepted.insert(owner.clone(), senders.clone());
+            }
+        } else {
+            check_owner(owner, sites, cluster)?;
+            accepted.insert(owner.get_ref().clone(), senders);
+        }
+    }
+    Ok(cluster.without_idle_senders(accepted))
+}
+
+fn check_owner(owner: &Name, sites: &SiteNames, cluster: &Cluster) -> Result<(), Mistake> {
+    if cluster.writers(owner.get_ref()).iter().all(|&writer| sites.0.contains_key(writer)) {
+        return Ok(());
+    }
+    mistake(owner.span(), format!("`{owner}` is not a site or a group; correct it, or add it to [sites] or [groups]"))
+}
+
+/// A group stands for its members, and [`ALL`] for every site.
+fn expand(names: &[Name], sites: &SiteNames, cluster: &Cluster) -> Result<BTreeSet<String>, Mistake> {
+    let (mut all, mut named) = (BTreeSet::new(), Vec::new());
+    for name in names {
+        match cluster.groups.get(name.get_ref()) {
+            Some(members) => all.extend(members.iter().cloned()),
+            None if name.get_ref() == ALL => all.extend(sites.0.keys().cloned()),
+            None => named.push(name.clone()),
+        }
+    }
+    all.extend(sites.distinct(&named)?);
+    Ok(all)
+}
+
+/// Those that already hold the rows are left out, unless the line names both them and the owner, which is a mistake.
 fn read_holders(
     table: &Name,
     owner: &String,
@@ -326,20 +362,13 @@ fn read_holders(
     let copied = cluster.copies.get(table.get_ref()).and_then(|owners| owners.get(owner));
     let writers = cluster.writers(owner);
     let holds = |site: &String| writers.contains(&site) || copied.is_some_and(|copied| copied.contains(site));
-    let (mut all, mut named) = (BTreeSet::new(), Vec::new());
-    for holder in holders {
-        match cluster.groups.get(holder.get_ref()) {
-            Some(members) => all.extend(members.iter().cloned()),
-            None if holder.get_ref() == ALL => all.extend(sites.0.keys().cloned()),
-            None if is_owner_named && holds(holder.get_ref()) => {
-                let message = format!("{holder} already holds {owner}'s rows of {table}; remove it from this list");
-                return mistake(holder.span(), message);
-            }
-            None => named.push(holder.clone()),
-        }
+    if let Some(holder) = holders.iter().find(|holder| is_owner_named && holds(holder.get_ref())) {
+        return mistake(
+            holder.span(),
+            format!("{holder} already holds {owner}'s rows of {table}; remove it from this list"),
+        );
     }
-    all.extend(sites.distinct(&named)?);
-    Ok(all.into_iter().filter(|site| !holds(site)).collect())
+    Ok(expand(holders, sites, cluster)?.into_iter().filter(|site| !holds(site)).collect())
 }
 
 /// Each table has one line: its home, and the sites with a real copy. Every other site gets a report copy.

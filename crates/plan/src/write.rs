@@ -32,6 +32,10 @@ impl fmt::Display for AsToml<'_> {
             }
             lines.iter().try_for_each(|(owner, site)| writeln!(out, "{owner} = \"{site}\""))?;
         }
+        if let Some(accepted) = &cluster.settings.accepts_writes {
+            writeln!(out, "\n[accepts_writes]")?;
+            accepted.iter().try_for_each(|(owner, senders)| writeln!(out, "{owner} = {}", list(senders)))?;
+        }
         let part = |copies: &Copies, has_home| {
             Copies::from_iter(
                 copies.clone().into_iter().filter(|(table, _)| cluster.homes.contains_key(table) == has_home),

@@ -58,6 +58,18 @@ fn one_line_gives_copies_to_a_group_or_to_all_sites() {
 }
 
 #[test]
+fn an_owner_names_the_sites_that_may_send_it_writes() {
+    let parse = |lines: &str| Cluster::parse(&format!("{TWO_SITES}[accepts_writes]\n{lines}")).unwrap();
+    let all = parse("'*' = ['*']");
+    assert_eq!(all, parse("A = ['A', 'B']\nB = ['A', 'B']"));
+    assert_eq!(Cluster::parse(&all.to_toml()).unwrap(), all);
+    assert_eq!(parse("'*' = ['B']\nB = []"), parse("A = ['B']"));
+    assert_eq!(parse(""), Cluster::parse(TWO_SITES).unwrap());
+    check_added_error("[accepts_writes]\nA = ['C']", "C");
+    check_added_error("[accepts_writes]\nC = ['A']", "C");
+}
+
+#[test]
 fn mistakes_in_sites_and_links_name_their_line() {
     check_error("", 1, "there are no sites");
     check_error("[sites]\nA = 3\nB = ", 3, "");

@@ -92,7 +92,7 @@ struct Parts {
 impl Parts {
     /// Must be called on the main thread's runtime.
     fn start(self, poller: Poller, listeners: Listeners, threads: &[Handle]) -> anyhow::Result<Lifetime> {
-        let executor = Arc::new(audited_executor(&self.config.secrets.current().client_user));
+        let executor = Arc::new(executor(&self.config));
         let mut node = self.start_node(executor.clone());
         crate::file_edits::check_and_note(&self.config.plan, &self.arguments.cluster, &node, &self.arguments.data_dir)?;
         self.report_set_aside(&mut node);
@@ -230,6 +230,12 @@ fn check_interval(arguments: &NodeArguments) -> Duration {
 
 /// Clients may not take the file descriptors that the store and the peers need: a store that cannot open a file
 /// stops the node.
+fn executor(config: &Config) -> SqlExecutor {
+    let tls = config.tls.as_ref().map(|tls| tls.for_clients());
+    let needs_certificates = move || tls.as_ref().is_some_and(|it| it.borrow().check_of_administrators.is_some());
+    audited_executor(&config.secrets.current().client_user).with_certificate_policy(Box::new(needs_certificates))
+}
+
 fn front_config(config: &Config) -> FrontConfig {
     let for_store = tidemark_store::open_files_max(config.memory.store_bytes());
     let (all, for_peers) = (process::open_files_max(), 2 * config.plan.addresses.len());

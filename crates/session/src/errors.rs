@@ -1,5 +1,7 @@
 //! What clients are told when the protocol, rather than SQL, stands in their way.
 
+mod forwarding;
+
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Placement, Position, SiteId, Stop};
@@ -8,6 +10,8 @@ pub use tidemark_executor::errors::{
     internal, is_stale_statement, parameter_types_changed, read_only, result_type_changed, too_large,
 };
 use tidemark_value::{SqlError, sqlstate};
+
+pub use self::forwarding::{kept_at_clients_site, not_owned, refused_at};
 
 /// `here` is this node's site.
 pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: impl Fn(Fragment) -> String) -> SqlError {
@@ -55,6 +59,11 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
         Refusal::DiskFull => SqlError::new(sqlstate::DISK_FULL, format!("a disk at site {} is full", name(&here)))
             .with_hint("Nothing was written. Writes resume when space is freed."),
         Refusal::NoStandby => no_standby(name(&here)),
+        Refusal::NotAccepted => {
+            let message = format!("permission denied: site {} takes no writes from this site", name(&here));
+            SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint("Its cluster file has another [accepts_writes] than this site's. Run `tidemark apply`.")
+        }
         Refusal::TimedOut => timed_out(),
         Refusal::InTheWay => SqlError::new(
             sqlstate::QUERY_CANCELED,

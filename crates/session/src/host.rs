@@ -145,6 +145,7 @@ pub struct Shared {
     /// See [`crate::memory`].
     pub memory: ClientPools,
     pub forecast: Forecast,
+    pub forwarded: crate::Forwarded,
     pub stocks: Stocks,
     pub statements: KnownStatements,
 }

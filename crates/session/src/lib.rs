@@ -29,6 +29,7 @@ mod describe;
 mod errands;
 pub mod errors;
 mod forecast;
+mod forwarding;
 mod habits;
 mod history;
 mod host;
@@ -55,6 +56,7 @@ mod validation;
 mod watch;
 
 pub use forecast::Forecast;
+pub use forwarding::Forwarded;
 pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission};
 pub use known::KnownStatements;
 pub use limits::Limits;

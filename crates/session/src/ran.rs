@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::Position;
+use tidemark_base::{Placement, Position};
 use tidemark_executor::Answer;
 use tidemark_value::{SqlError, SqlState, sqlstate};
 
@@ -15,6 +15,8 @@ pub struct Ran<'a> {
     pub error: Option<SqlState>,
     pub standing: Standing,
     pub position: Option<Position>,
+    /// The other site to which it was forwarded.
+    pub ran_at: Option<&'a str>,
     pub wait: Duration,
     pub settings: &'a Settings,
 }
@@ -34,7 +36,7 @@ impl<'a> Ran<'a> {
         (results, error): (Option<&'a Results>, Option<&SqlError>),
         (goes_on, commits): (bool, bool),
         wait: Duration,
-        settings: &'a Settings,
+        (settings, placement): (&'a Settings, &'a Placement),
     ) -> Self {
         let standing = match error {
             // A function can raise any code, but only with a context.
@@ -46,6 +48,7 @@ impl<'a> Ran<'a> {
             _ => Standing::RolledBack,
         };
         let (answers, position) = (results.map_or(&[][..], |it| &it.answers), results.map(|it| it.receipt.position));
-        Self { answers, error: error.map(|error| error.code), standing, position, wait, settings }
+        let ran_at = results.and_then(|it| it.receipt.ran_at).map(|site| placement.site_name(site));
+        Self { answers, error: error.map(|error| error.code), standing, position, ran_at, wait, settings }
     }
 }

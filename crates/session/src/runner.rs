@@ -61,6 +61,7 @@ pub struct Runner<H: Host> {
     /// The same rows, in this node's own account of them.
     claim: Option<RowClaim>,
     retries: Retries,
+    trips: crate::forwarding::Trips,
     /// Of the unique indexes that the open transaction makes.
     validations: Validations<H::Lease>,
     /// The limit of the last statement, if that has failed.
@@ -96,6 +97,7 @@ impl<H: Host> Runner<H> {
             claim,
             retries,
             validations,
+            trips: Default::default(),
             failed_under: None,
             ending_leases: Vec::new(),
         }
@@ -124,6 +126,8 @@ impl<H: Host> Runner<H> {
         transaction.stay_after(self.locks.last_taken_at());
         if !transaction.has_answered() {
             self.has_inherited_place = std::mem::take(&mut self.keeps_place);
+            let format = || self.host.view().map(|view| view.format());
+            transaction.route.memory = self.trips.recall(&self.location, format, &self.shared.forwarded);
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
         if ending == Ending::Commit
@@ -145,6 +149,7 @@ impl<H: Host> Runner<H> {
         if self.locks.has_unsettled_calls() {
             Box::pin(self.conclude_lock_calls(&conclusion, answered)).await;
         }
+        self.trips.note(&conclusion, was_sent, &self.shared.forwarded);
         self.retries.conclude(&mut conclusion, was_sent, &self.shared.forecast, self.host.now());
         (conclusion, was_sent)
     }
@@ -175,6 +180,10 @@ impl<H: Host> Runner<H> {
                     checking.resume(Box::pin(self.submit(*request, limit)).await)
                 }
                 State::AwaitingWindow(awaiting) => Box::pin(self.await_window(*awaiting, &mut limit)).await,
+                State::AskingOwners(asking) => {
+                    let submission = Box::pin(self.forward(asking.request(), &mut limit)).await;
+                    asking.resume(submission)
+                }
                 State::Queueing(queueing) if self.take_free_rows(&queueing) => queueing.resume_without_queue(),
                 State::Queueing(queueing) => match Box::pin(self.queue(&queueing, &mut limit)).await {
                     Ok(outcome) => queueing.resume(outcome, self.host.now()),
@@ -207,22 +216,42 @@ impl<H: Host> Runner<H> {
                         }
                     }
                 }
-                State::Drawing(drawing) => match Box::pin(self.draw(&drawing.demands, drawing.drawer(), limit)).await {
-                    Ok(values) => drawing.resume(values, &self.last_values),
-                    Err(error) => State::failed(error),
-                },
+                State::Drawing(drawing) => Box::pin(self.supply_values(drawing, limit)).await,
                 State::Validating(validating) => {
                     let validated = Box::pin(self.validate(validating.indexes(), &mut limit)).await;
                     validating.resume(validated)
                 }
-                State::AtLeader(at_leader, mut request) => {
+                State::AtLeader(at_leader, request) => {
                     was_sent = true;
-                    request.queueing = self.queue_id.take().map(Queueing::Leave);
-                    request.lease = self.retries.expected_back_within(self.has_inherited_place);
-                    at_leader.resume(self.submit(request, limit).await, limit.timeout.is_some())
+                    at_leader.resume(self.send_transaction(request, &mut limit).await, limit.timeout.is_some())
                 }
                 State::Concluded(conclusion) => return (conclusion, was_sent),
             };
+        }
+    }
+
+    async fn send_transaction(&mut self, mut request: Request, limit: &mut TimeLimit) -> Submission {
+        if request.forward_to.is_some() {
+            self.claim = None;
+            self.leave_queues();
+            return Box::pin(self.forward(request, limit)).await;
+        }
+        request.queueing = self.queue_id.take().map(Queueing::Leave);
+        request.lease = self.retries.expected_back_within(self.has_inherited_place);
+        self.submit(request, *limit).await
+    }
+
+    async fn forward(&mut self, request: Request, limit: &mut TimeLimit) -> Submission {
+        let submission = self.submit(request, *limit).await;
+        limit.restart_defaults(self.host.now());
+        submission
+    }
+
+    async fn supply_values(&mut self, drawing: Box<transaction::Drawing>, limit: TimeLimit) -> State {
+        drawing.lacked_at_owner().for_each(|(call, demands)| self.shared.forwarded.note_draws(call, demands));
+        match self.draw(&drawing.demands, drawing.drawer(), limit).await {
+            Ok(values) => drawing.resume(values, &self.last_values),
+            Err(error) => State::failed(error),
         }
     }
 
@@ -402,6 +431,10 @@ impl<H: Host> Runner<H> {
         match cause {
             Cause::Error(error) | Cause::StaleStatement(_, error) => error.clone(),
             Cause::Refused(refusal) => self.explain_refusal(refusal),
+            Cause::RefusedAt(site, refusal) => {
+                self.host.record(Metric::Refused(refusal));
+                errors::refused_at(refusal, &self.plan(), [self.location.site, *site], |it| self.table_name(it))
+            }
             Cause::AnswerChanged { call, row, .. } => {
                 let row = row.as_ref().and_then(|key| self.peek(|access| self.describe_row(key, access))?.ok());
                 errors::answer_changed(call + 1, row)
@@ -430,10 +463,21 @@ impl<H: Host> Runner<H> {
 
     pub fn explain_refusal(&self, refusal: &Refusal) -> SqlError {
         self.host.record(Metric::Refused(refusal));
-        let plan = self.host.view().map_or_else(|| self.location.plan.clone(), |view| view.plan().clone());
-        errors::refused(refusal, &plan.placement, self.location.site, |fragment| {
-            self.peek(|access| tidemark_sql::table_name(fragment, access)).unwrap_or_else(|| "this table".into())
-        })
+        let (plan, site, table) = (self.plan(), self.location.site, |fragment| self.table_name(fragment));
+        match (refusal, self.host.view()) {
+            (&Refusal::Stopped(Stop::NotOwned(fragment)), Some(view)) if fragment.is_users() => {
+                errors::not_owned(fragment, &plan, site, view.format(), table)
+            }
+            _ => errors::refused(refusal, &plan.placement, site, table),
+        }
+    }
+
+    fn plan(&self) -> Arc<tidemark_base::Plan> {
+        self.host.view().map_or_else(|| self.location.plan.clone(), |view| view.plan().clone())
+    }
+
+    fn table_name(&self, fragment: tidemark_base::Fragment) -> String {
+        self.peek(|access| tidemark_sql::table_name(fragment, access)).unwrap_or_else(|| "this table".into())
     }
 
     /// A quick look at the catalog, which never waits. It gives nothing if it cannot be done at once.

@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidemark_simulator::{
-    Mix, run_carrying_seed, run_counter_seed, run_even_seed, run_lines_seed, run_mixed_loss_seed, run_mixed_seed,
-    run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed,
-    run_sudden_loss_seed, run_upgrading_seed, run_world_seed, with_trace,
+    Mix, run_carrying_seed, run_counter_seed, run_even_seed, run_forwarding_seed, run_lines_seed, run_mixed_loss_seed,
+    run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with,
+    run_sql_reshaping_seed, run_sudden_loss_seed, run_upgrading_seed, run_world_seed, with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.
@@ -54,6 +54,9 @@ struct Arguments {
     /// Give every seed a run with SQL clients that use counters, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even", "mixed", "carry", "lines"])]
     counters: bool,
+    /// Give every seed a run whose SQL clients also write other sites' rows, and no other.
+    #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even", "mixed", "carry", "lines"])]
+    forward: bool,
     /// Give every seed a run with fifty sites, and no other.
     #[arg(long)]
     world: bool,
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         carry,
         lines,
         counters,
+        forward,
         world,
         upgrade,
         threads,
@@ -93,6 +97,7 @@ fn main() -> ExitCode {
         () if upgrade => run_upgrading_seed,
         () if lines => run_lines_seed,
         () if counters => run_counter_seed,
+        () if forward => run_forwarding_seed,
         () if world => run_world_seed,
         () if carry => run_carrying_seed,
         () if unique => run_mixed_unique_seed,

@@ -213,7 +213,8 @@ impl Simulation {
             Refusal::TimedOut | Refusal::InTheWay => Path::RefusedTimedOut,
             Refusal::Stopped(
                 Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::Retired | Stop::TooLarge,
-            ) => Path::RefusedStopped,
+            )
+            | Refusal::NotAccepted => Path::RefusedStopped,
             Refusal::Stopped(stop) => {
                 return Err(Violation::new(Concern::Contract, format!("a client was refused with {stop:?}")));
             }

@@ -26,6 +26,7 @@ paths! {
     SqlCommittedInOnePiece, SqlBlockCommitted, SqlRead, SqlReadWithWarning, SqlRanInBackground, SqlFunctionReplaced,
     SqlConflicted, SqlRetried, SqlRetryWon, SqlRowsFoundFree, SqlReportCopyRefused, SqlCancelledTooLate, SqlInDoubt, SqlUnknownButCommitted,
     SqlRepeatAnswered, SqlRepeatRefused, SqlRequestIdTaken,
+    ForwardedInOnePiece, ForwardedBlock, ForwardedBlockConflicted, ForwardedUnknownButCommitted, RepeatedAtAnotherSite,
     LogWritesLost, BatchesLost, LogTrimmed, StoreCopied, VersionsCollected, TableReclaimed,
     OldDiskCaughtUp, EmptyDiskCaughtUp, MajorityRestarted,
     ReadMetDamage, WriteMetDamage, StoreSetAside, EverythingSetAside, SetAsideDeleted, DamagedLogTrimmed, TornLogCaughtUp,

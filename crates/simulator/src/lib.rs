@@ -73,10 +73,10 @@ pub use mix::Mix;
 pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, noted_remains, transcript_of};
 pub use rot::Harm;
 pub use runner::{
-    Failure, Summary, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed, run_lines_seed,
-    run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed, run_seed,
-    run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed, run_upgrading_seed,
-    run_world_seed,
+    Failure, Summary, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed, run_forwarding_seed,
+    run_lines_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed,
+    run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed,
+    run_upgrading_seed, run_world_seed,
 };
 pub use simulation::{Report, Simulation};
 pub use sql::ScriptedSession;

@@ -175,6 +175,11 @@ impl Mix {
         mix
     }
 
+    /// Whether this seed is run a second time, with forwarded writes.
+    pub fn has_forwarding_run(seed: u64) -> bool {
+        seed % 14 == 8
+    }
+
     /// Whether this seed is run a second time, with a retirement.
     pub fn has_retiring_run(seed: u64) -> bool {
         seed % 14 == 1

@@ -28,13 +28,15 @@ pub struct Summary {
     pub trace_hash: u64,
 }
 
-/// The report is of both runs, if the seed has a second: with SQL, with changes of placement, or with a retirement.
+/// The report is of both runs, if the seed has a second: with SQL, with changes of placement, with a retirement, or with
+/// forwarded writes.
 pub fn run_seed(seed: u64) -> Result<Report, Failure> {
     let mut report = run(seed, Mix::draw)?;
     let with_sql = Mix::has_sql_run(seed).then(|| run_sql_seed(seed));
     let with_reshaping = || Mix::has_reshaping_run(seed).then(|| run_reshaping_seed(seed));
     let with_retirement = || Mix::has_retiring_run(seed).then(|| run_retiring_seed(seed));
-    if let Some(second) = with_sql.or_else(with_reshaping).or_else(with_retirement) {
+    let with_forwarding = || Mix::has_forwarding_run(seed).then(|| run_forwarding_seed(seed));
+    if let Some(second) = with_sql.or_else(with_reshaping).or_else(with_retirement).or_else(with_forwarding) {
         let Report { coverage, events, simulated, trace_hash } = second?;
         report.coverage.add(&coverage);
         (report.events, report.simulated) = (report.events + events, report.simulated + simulated);
@@ -53,6 +55,14 @@ pub fn run_counter_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| match seed % 4 {
         0 => Mix::draw(seed).with_everything(seed).with_counters(),
         _ => Mix::draw(seed).with_sql().with_counters(),
+    })
+}
+
+/// A run whose SQL clients also write other sites' rows. In two seeds of three it is a [mixed one](run_mixed_seed).
+pub fn run_forwarding_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| match seed % 3 {
+        0 => Mix::draw(seed).with_sql().with_forwarding(),
+        _ => Mix::draw(seed).with_everything(seed).with_forwarding(),
     })
 }
 

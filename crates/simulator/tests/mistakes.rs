@@ -8,8 +8,9 @@ use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{
-    Failure, Mix, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_mixed_loss_seed, run_mixed_seed,
-    run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed, run_upgrading_seed,
+    Failure, Mix, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_forwarding_seed,
+    run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed,
+    run_upgrading_seed,
 };
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
@@ -231,6 +232,11 @@ mod reshaping {
     fn check_reshaping(mistake: Mistake, concerns: &[Concern]) {
         check_runs(run_reshaping_seed, 0.., mistake, concerns);
     }
+}
+
+#[test]
+fn running_a_late_copy_of_a_forwarded_request_is_caught() {
+    check_runs(run_forwarding_seed, 0.., Mistake::ForgetForwardedRequest, &[Concern::Effects]);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 mod search;
 
 use tidemark_simulator::{
-    Failure, Path, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed, run_lines_seed,
-    run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed,
+    Failure, Path, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed, run_forwarding_seed,
+    run_lines_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed,
     run_sudden_loss_seed, run_upgrading_seed,
 };
 
@@ -77,6 +77,16 @@ fn sql_clients_are_told_the_truth_while_schema_placement_sites_and_disks_all_cha
     let summary = run_seeds_with(run_mixed_seed, 0..40, std::thread::available_parallelism().map_or(1, usize::from), 3);
     assert!(summary.failures.is_empty(), "{summary}");
     for path in [Path::CopyFilled, Path::SiteHandedOver, Path::LostSiteRetired, Path::LostWriteDropped] {
+        assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
+    }
+}
+
+#[test]
+fn forwarded_writes_keep_every_promise_while_their_owners_hand_over_and_are_lost() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_forwarding_seed, 0..40, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in [Path::ForwardedBlock, Path::RepeatedAtAnotherSite, Path::SiteHandedOver, Path::LostSiteRetired] {
         assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
     }
 }

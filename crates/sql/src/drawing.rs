@@ -363,6 +363,12 @@ impl Demand {
         self.sequence == other.sequence
     }
 
+    /// Whether it only wants values, of a sequence that is the same in the catalog of `access`.
+    pub fn is_plain_in(&self, access: &mut dyn Access) -> bool {
+        let is_plain = !self.replaces && !self.fills_stock && !self.ends_stocks && self.aside.is_none();
+        is_plain && self.committed(access).is_ok_and(|it| it.as_ref() == Some(&*self.sequence))
+    }
+
     /// How many values its sequence has, at all sites.
     pub fn capacity(&self) -> u64 {
         self.sequence.max.abs_diff(self.sequence.min) / self.sequence.increment.unsigned_abs()
@@ -598,7 +604,7 @@ impl Draws {
             Some(&counter) => counter,
             None => self.first_guess(sequence, access)?,
         };
-        let guess = sequence.draw(access.site(), &mut counter, 1).pop();
+        let guess = sequence.draw(access.client_site(), &mut counter, 1).pop();
         self.guesses.insert(key, counter);
         Ok(guess.ok_or_else(|| exhausted(sequence, access))?.first)
     }
@@ -674,7 +680,7 @@ pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, ac
 
 /// `setval`. A value beyond this site's first block may have passed other sites' values, so it moves the floor for all.
 pub(crate) fn set_value(sequence: &Sequence, counter: Counter, access: &mut dyn Access) -> Result {
-    let site = access.site();
+    let site = access.client_site();
     let (mut sequence, mut needs_new_block) = (sequence.clone(), false);
     if !sequence.is_local_to(site, counter) {
         let placement = access.placement();
@@ -768,7 +774,7 @@ fn decode(value: Option<Bytes>) -> Result<Stored> {
 }
 
 fn counter_key(sequence: &Sequence, access: &dyn Access) -> Bytes {
-    Fragment { table: sequence.counters, owner: access.placement().owner_of(access.site()) }.key(&[0])
+    Fragment { table: sequence.counters, owner: access.placement().owner_of(access.client_site()) }.key(&[0])
 }
 
 fn scratch_key(kind: u8, key: u32) -> Bytes {
@@ -783,6 +789,9 @@ fn exhausted(sequence: &Sequence, access: &dyn Access) -> SqlError {
     let (end, bound) = if sequence.increment > 0 { ("maximum", sequence.max) } else { ("minimum", sequence.min) };
     let message = format!("nextval: reached {end} value of sequence \"{}\" ({bound})", sequence.name);
     fail(sqlstate::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
-        .with_detail(format!("Site {} has drawn all of its blocks.", access.placement().site_name(access.site())))
+        .with_detail(format!(
+            "Site {} has drawn all of its blocks.",
+            access.placement().site_name(access.client_site())
+        ))
         .with_hint("Widen the sequence with ALTER SEQUENCE ... AS bigint, and its column too, or raise its bound.")
 }

@@ -33,8 +33,9 @@ pub fn lifts_guard(scope: Scope, table: &Table) -> SqlError {
 pub fn covers(scope: Scope, table: &Table, owner: OwnerId, access: &dyn Access) -> bool {
     match scope {
         Scope::All => true,
-        Scope::Own => access.placement().writers(owner).contains(&access.site()),
-        Scope::Held => access.holds(Fragment { table: table.id, owner }),
+        Scope::Own => access.placement().writers(owner).contains(&access.client_site()),
+        Scope::Held if access.client_site() == access.site() => access.holds(Fragment { table: table.id, owner }),
+        Scope::Held => access.placement().holding(access.client_site(), Fragment { table: table.id, owner }).is_some(),
     }
 }
 
@@ -56,14 +57,14 @@ pub fn require_whole(scope: Scope, table: &Table, what: &str, access: &dyn Acces
 /// Under `all` a lock excludes the whole cluster. A shared one must keep an exclusive one out, so it is taken in the same place.
 pub fn require_keeper_of_locks(scope: Scope, access: &dyn Access) -> Checked<()> {
     let keeper = access.keeper_of_locks().map(|keeper| keeper.site);
-    if scope != Scope::All || keeper == Some(access.site()) {
+    if scope != Scope::All || keeper == Some(access.client_site()) {
         return Ok(());
     }
     let Some(keeper) = keeper else {
         let message = "a change of the cluster is moving the advisory locks for the whole cluster to another site";
         return Err(fail(sqlstate::NO_COPY_HELD, message).with_hint("Try again when it has ended."));
     };
-    let [here, keeper] = [access.site(), keeper].map(|site| access.placement().site_name(site));
+    let [here, keeper] = [access.client_site(), keeper].map(|site| access.placement().site_name(site));
     let message = format!("advisory locks for the whole cluster are taken at {keeper}, and this is {here}");
     Err(fail(sqlstate::NO_COPY_HELD, message)
         .with_hint(format!("Connect to {keeper}. For a lock among the sessions of {here} alone, SET {SCOPE} = 'own'.")))

@@ -63,6 +63,9 @@ pub struct Request {
     /// The reliance of this block's request for a window, which was granted. Every later position is recent enough for those reads.
     #[n(28)]
     pub confirmed: Option<Box<CopiesRead>>,
+    /// The other site at which it is to run. Only its [`Terms`](crate::forwarding::Terms) go with its program.
+    #[cbor(skip)]
+    pub forward_to: Option<SiteId>,
 }
 
 /// A block that wants to begin at a stop of the late clock, and to commit there. It gives its pass up with [`Queueing::Leave`].
@@ -282,4 +285,7 @@ pub enum Refusal {
     /// All of the site's nodes have restarted, and these sites have yet to answer (`55T01`). It never leaves its node.
     #[n(20)]
     Restarted(#[n(0)] Vec<String>),
+    /// It was forwarded to a site that takes no writes from its own (`42501`). It is never in a log.
+    #[n(30)]
+    NotAccepted,
 }

@@ -42,6 +42,7 @@ impl Conduct {
             backup,
             // Each node applies these to its own callers.
             admin_sites: _,
+            accepts_writes: _,
             scope: _,
             direct_connection: _,
             log_statement: _,

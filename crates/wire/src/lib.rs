@@ -10,6 +10,7 @@ pub mod conduct;
 pub mod cover;
 pub mod detour;
 pub mod event;
+pub mod forwarding;
 pub mod message;
 pub mod piece;
 pub mod promises;

@@ -90,6 +90,9 @@ pub enum Body {
     /// The answer to `Traffic`, with the choice if that is newer.
     #[n(42)]
     Choice(#[n(0)] Option<LaneChoice>),
+    /// From format 12, within a site and between two.
+    #[n(50)]
+    Forwarding(#[n(0)] crate::forwarding::ForwardingMessage),
 }
 
 /// Shows a neighbouring site that this one is there, and how far it has got with that site's stream.

@@ -408,6 +408,14 @@ impl Contacts {
         Some(self.sites.get(&site)?.heard.as_ref()?.leader)
     }
 
+    /// The process that has lately been heard to lead `site`, if there is the proof of contact that an eager peer would need.
+    pub fn host(&self, now: Moment, site: SiteId) -> Option<tidemark_wire::forwarding::Host> {
+        let heard = self.sites.get(&site)?.heard.as_ref()?;
+        let host = tidemark_wire::forwarding::Host { stamp: heard.sent, node: heard.leader, term: heard.term };
+        (now.since(heard.at) < 4 * self.context.tuning.timeouts.heartbeat && self.was_reachable_at(now, site))
+            .then_some(host)
+    }
+
     pub fn relay_keys(&self, site: SiteId) -> RelayKeys {
         self.sites.get(&site).map(|contact| contact.relay_keys).unwrap_or_default()
     }

@@ -13,6 +13,7 @@ mod choosing;
 mod commit;
 mod contacts;
 mod control;
+mod forwarding;
 mod host;
 mod intending;
 mod intents;

@@ -40,6 +40,7 @@ impl Node {
         }
         tracing::info!(term = applied.term.0, "leading");
         self.led_term = applied.term;
+        self.inbound.note_leading(applied.term);
         // An earlier release would take a provisional time for the cluster's.
         if self.awaited.is_some()
             && is_one_of_several

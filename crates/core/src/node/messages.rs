@@ -8,8 +8,9 @@ use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
 use tidemark_wire::message::{Body, GatewayMessage};
 
 use super::Node;
+use crate::gateway::refuse;
 use crate::read::{MemberSight, Sight};
-use crate::{DiskError, Output, Queueing, Request, RowRequest, Ticket};
+use crate::{DiskError, Output, Queueing, Refusal, Request, RowRequest, Ticket};
 
 impl Node {
     /// As [`Self::handle_message`], for one that has not come by a detour.
@@ -23,7 +24,7 @@ impl Node {
     fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
         let is_misdirected = match body {
             Body::Member { .. } | Body::Gateway { .. } => from.site != self.id.site,
-            Body::Survey(_) | Body::Compare(_) => false,
+            Body::Survey(_) | Body::Compare(_) | Body::Forwarding(_) => false,
             _ => from.site == self.id.site,
         };
         if let (Body::Ping(ping), Some(leader)) = (&body, &mut self.leader)
@@ -68,6 +69,7 @@ impl Node {
                 opened.map_or(Ok(()), |(sender, body)| self.handle_message(now, sender, body))?;
             }
             Body::Compare(message) => self.handle_compare(now, from, message)?,
+            Body::Forwarding(message) => self.handle_forwarding(now, from, message),
             Body::Ping(ping) => {
                 match ping.is_time_provisional {
                     Some(true) => self.time.hear_wall(now, ping.wall, self.replica.state.frontier.present().tick),
@@ -134,10 +136,23 @@ impl Node {
     }
 
     pub(super) fn submit(&mut self, now: Moment, ticket: Ticket, request: Request) {
+        let is_full = self.gateway.open_count() >= self.context.tuning.limits.requests_max;
+        let refusal =
+            self.consensus.is_disk_full.then_some(Refusal::DiskFull).or(is_full.then_some(Refusal::Overloaded));
+        if let Some(refusal) = refusal.or_else(|| self.lack_of_clearance()) {
+            return self.outbox.push(refuse(ticket, refusal));
+        }
         if let Some(Queueing::Join(locker, keys)) = &request.queueing {
             self.announce_rows(now, RowRequest { locker: *locker, keys: keys.clone(), is_granted: false });
         }
         self.gateway.submit(now, self.time.at(now), ticket, request);
+    }
+
+    pub(super) fn cancel(&mut self, now: Moment, ticket: Ticket) {
+        self.outbound.cancel(now, ticket);
+        if let Some(message) = self.gateway.cancel(ticket) {
+            self.send_to_leader(now, message);
+        }
     }
 
     /// Tells every member, this one included, that a block here wants some rows.

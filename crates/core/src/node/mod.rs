@@ -5,6 +5,7 @@ mod comparing;
 mod disks;
 mod files;
 mod formats;
+mod forwarding;
 mod leading;
 mod messages;
 mod pulse;
@@ -29,7 +30,8 @@ use crate::codec::decode_sharing;
 use crate::compare::Comparison;
 use crate::context::Context;
 use crate::detours::Detours;
-use crate::gateway::{Gateway, Reach, refuse};
+use crate::forwarding::{Inbound, Outbound};
+use crate::gateway::{Gateway, Reach};
 use crate::leader::{Leader, Wish};
 use crate::link_survey::LinkSurvey;
 use crate::network_time::NetworkTime;
@@ -39,7 +41,7 @@ use crate::site::PieceRecords;
 use crate::storage::Storage;
 use crate::{
     Apply, BackgroundResult, Batch, DiskError, EntryId, Input, Load, LogEntry, LogId, LogIndex, Output, Part, Patience,
-    Refusal, RowRequest, Setup, Status, Store, Term, WriteKind,
+    RowRequest, Setup, Status, Store, Term, WriteKind,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -54,6 +56,8 @@ pub struct Node {
     replica: Replica,
     storage: Storage,
     gateway: Gateway,
+    outbound: Outbound,
+    inbound: Inbound,
     survey: LinkSurvey,
     detours: Detours,
     comparison: Comparison,
@@ -104,6 +108,8 @@ impl Node {
             consensus_outputs: Vec::new(),
             storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
+            outbound: Outbound::default(),
+            inbound: Inbound::default(),
             survey: LinkSurvey::new(context.clone(), setup.node),
             detours: Detours::new(context.clone(), setup.node, setup.formats.newest),
             comparison: Comparison::new(setup.seed),
@@ -154,22 +160,12 @@ impl Node {
             Input::Retire(request) => {
                 self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Retirement(request.clone())))
             }
-            Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
-                self.outbox.push(refuse(ticket, Refusal::DiskFull))
-            }
-            Input::Submit { ticket, .. } if self.gateway.open_count() >= self.context.tuning.limits.requests_max => {
-                self.outbox.push(refuse(ticket, Refusal::Overloaded));
-            }
-            Input::Submit { ticket, .. } if let Some(refusal) = self.lack_of_clearance() => {
-                self.outbox.push(refuse(ticket, refusal))
+            Input::Submit { ticket, request } if let Some(site) = request.forward_to => {
+                self.forward(now, ticket, site, request)
             }
             Input::Submit { ticket, request } => self.submit(now, ticket, request),
             Input::GrantedRows(locker, keys) => self.announce_rows(now, RowRequest { locker, keys, is_granted: true }),
-            Input::Cancel(ticket) => {
-                if let Some(message) = self.gateway.cancel(ticket) {
-                    self.send_to_leader(now, message);
-                }
-            }
+            Input::Cancel(ticket) => self.cancel(now, ticket),
             Input::LogSynced(number) => {
                 self.storage.space.note_written(WriteKind::Log);
                 self.consensus.log_synced(number)
@@ -230,6 +226,7 @@ impl Node {
         self.leader.iter_mut().for_each(Leader::log_conduct);
         self.hand_over_if_cut_off(now);
         self.review_detours(now);
+        self.poll_forwarding(now);
 
         for message in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
             self.send_to_leader(now, message);
@@ -243,7 +240,7 @@ impl Node {
             self.last_entry = (self.consensus.log_extent().1, now);
         }
         // What was decided about the store goes ahead of any new batch.
-        self.complete_outputs(outputs, first_output);
+        self.complete_outputs(now, outputs, first_output);
         Ok(())
     }
 
@@ -254,12 +251,13 @@ impl Node {
         let published = self.with_leader(now, Leader::publish).transpose();
         self.check_store(published.map(drop))?;
         self.check_log()?;
-        self.complete_outputs(outputs, first_output);
+        self.complete_outputs(now, outputs, first_output);
         Ok(())
     }
 
-    fn complete_outputs(&mut self, outputs: &mut Vec<Output>, first: usize) {
+    fn complete_outputs(&mut self, now: Moment, outputs: &mut Vec<Output>, first: usize) {
         outputs.append(&mut self.outbox);
+        self.inbound.take_outcomes(now, outputs, first);
         self.detours.copy(outputs, first, self.format());
         self.name_format_on_detours(&mut outputs[first..]);
     }
@@ -306,7 +304,7 @@ impl Node {
             return Moment(0);
         }
         let leader = self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at);
-        self.consensus.wake_at().min(leader).min(self.comparison.wake_at())
+        self.consensus.wake_at().min(leader).min(self.comparison.wake_at()).min(self.inbound.wake_at())
     }
 
     /// It holds until the next poll.
@@ -372,6 +370,7 @@ impl Node {
             fences: self.replica.view.fences(now),
             pins: self.replica.view.retention.pins.len(),
             requests_open: self.gateway.open_count(),
+            forwarding: self.forwarding_status(),
             stream_bytes: self.replica.state.outbox.bytes(),
             updates_staged: self.replica.state.stages.count(),
             uninstalled_bytes: self.replica.state.installs.backlog_bytes(),

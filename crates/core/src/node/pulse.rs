@@ -8,7 +8,11 @@ use crate::{Pulse, Waits};
 impl Node {
     pub fn waits(&self) -> Waits {
         let led = self.leader.as_ref().map(|leader| leader.waits());
-        Waits { own: self.gateway.waits(self.id.member), led: led.unwrap_or_default() }
+        Waits {
+            own: self.gateway.waits(self.id.member),
+            led: led.unwrap_or_default(),
+            forwarded: self.outbound.waits().collect(),
+        }
     }
 
     pub fn pulse(&self, now: Moment) -> Pulse {

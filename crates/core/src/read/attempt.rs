@@ -26,7 +26,7 @@ pub struct Answer<T> {
     pub time_lead: Duration,
     /// The site whose stalled copy made the position go below the connection's last. The client must be warned.
     pub went_back_for: Option<SiteId>,
-    /// Noted only by [`View::read`], and only if the client allows no lag.
+    /// Noted only by [`View::read`], and only if the client allows no lag or writes may be forwarded.
     pub copies_read: CopiesRead,
 }
 
@@ -47,7 +47,7 @@ impl View {
             }
             let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
             (run.request, run.asked_at, run.limit_pins) = (Some(request), Some(request.began), limit_pins);
-            run.copies_read = request.freshness.wants_present().then(CopiesRead::default);
+            run.copies_read = self.wants_copies_read(request).then(CopiesRead::default);
             let result = statements(&mut run);
             limit_pins = run.limit_pins.take();
             let (asked, request) = (request, request.allowing_for(run.time_lead));
@@ -91,6 +91,10 @@ impl View {
             Some(limit) => Limit { through: at.min(limit.through), ..limit }.refusal(self.time.at(now)),
             None => Refusal::Behind { owner: None, site: self.site(), lag },
         })
+    }
+
+    pub(super) fn wants_copies_read(&self, request: ReadRequest) -> bool {
+        request.freshness.wants_present() || self.context.plan.settings.accepts_writes.is_some()
     }
 
     pub(crate) fn is_recent_enough(&self, now: Moment, request: ReadRequest, at: Position) -> bool {

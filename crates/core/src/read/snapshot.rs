@@ -31,6 +31,8 @@ pub struct Snapshot {
     asked_at: Moment,
     /// The only position at which it may read, if the client has named one.
     exactly: Option<Position>,
+    /// The other site whose rows it may write, and at which its statements will run again.
+    rehearses_for: Option<SiteId>,
 }
 
 /// Where a snapshot stands. Unlike what it has read and written, this outlasts a wait.
@@ -87,6 +89,7 @@ impl Snapshot {
             hold_until: Moment::MAX,
             asked_at: request.began,
             exactly: None,
+            rehearses_for: None,
         }
     }
 
@@ -97,6 +100,11 @@ impl Snapshot {
             ReadRequest { began, freshness: Default::default(), previous: Position::MIN, workload: Workload::Read };
         let anchor = Anchor { position: Some(at), ..Anchor::default() };
         Self { anchor, exactly: Some(at), ..Self::new(request, false) }
+    }
+
+    /// From now on it may write the rows that `site` writes, as far as this site holds them, and no others.
+    pub fn rehearse_for(&mut self, site: Option<SiteId>) {
+        self.rehearses_for = site;
     }
 
     /// Rather than change an earlier answer, a statement waits for a copy that is only a little behind to become
@@ -137,10 +145,10 @@ impl Snapshot {
         if let Some(at) = self.exactly {
             return self.run_exactly_at(at, view, now, budget, statement);
         }
-        let Self { hold_until, asked_at, time_lead, .. } = *self;
+        let Self { hold_until, asked_at, time_lead, rehearses_for, .. } = *self;
         let before = std::mem::replace(
             self,
-            Self { hold_until, asked_at, time_lead, ..Self::new(self.request, self.can_write) },
+            Self { hold_until, asked_at, time_lead, rehearses_for, ..Self::new(self.request, self.can_write) },
         );
         let at = before.anchor.position.unwrap_or(view.position());
         // A new store, from a snapshot of another node, knows nothing of the old pin.
@@ -161,7 +169,8 @@ impl Snapshot {
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen) = (before.writes, before.newest_seen);
         (run.usage, run.request, run.asked_at) = (before.usage, Some(self.request), Some(asked_at));
-        run.copies_read = (self.can_write || self.request.freshness.wants_present()).then_some(before.copies_read);
+        run.rehearses_for = rehearses_for.filter(|&site| view.plan().placement.has_site(site));
+        run.copies_read = (self.can_write || view.wants_copies_read(self.request)).then_some(before.copies_read);
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;

@@ -22,6 +22,18 @@ impl ClusterView for Run<'_> {
         self.view.site()
     }
 
+    fn client_site(&self) -> SiteId {
+        self.forwarded_from.unwrap_or(self.site())
+    }
+
+    fn writing_site(&self) -> SiteId {
+        self.rehearses_for.unwrap_or(self.site())
+    }
+
+    fn destination(&self, fragment: Fragment) -> Option<SiteId> {
+        self.destination_of(fragment)
+    }
+
     fn keeper_of_locks(&self) -> Option<Keeper> {
         self.frontier.keeping.keeper()
     }
@@ -223,6 +235,10 @@ impl Access for Run<'_> {
 
     fn uses_elsewhere(&mut self, key: &[u8], earlier: &[Fragment]) -> Result<Vec<(SiteId, Trace)>, Stop> {
         self.find_uses_elsewhere(key, earlier)
+    }
+
+    fn other_destinations(&self) -> Vec<SiteId> {
+        self.destinations_of_reads()
     }
 
     fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {

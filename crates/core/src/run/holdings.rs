@@ -19,6 +19,9 @@ impl<'a> Run<'a> {
         if self.is_idle() && !(may_ask && self.has_kept(Fragment::private(OwnerId(self.site().0)))) {
             return Err(Stop::Retired);
         }
+        if let Some(site) = self.rehearses_for.filter(|_| fragment.is_users()) {
+            return self.readable_in_rehearsal(site, fragment);
+        }
         let holding = self.view.context.holding(fragment).or_else(|| self.may_salvage(fragment).then_some(&LEFTOVER));
         let holding = holding.ok_or(Stop::NotHeld(fragment))?;
         let withheld = self.withheld(fragment);
@@ -86,6 +89,12 @@ impl<'a> Run<'a> {
 
     pub(super) fn writable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
         let (context, placement) = (&self.view.context, self.view.context.placement());
+        if let Some(site) = self.rehearses_for {
+            return self.writable_in_rehearsal(site, fragment);
+        }
+        if self.forwarded_from.is_some() && !self.client_may_write(fragment) {
+            return Err(Stop::NotOwned(fragment));
+        }
         // A writer whose copy is being filled again from the best one has not lost its right to write.
         let is_refilling =
             || placement.is_left_by_lost_site(fragment) && !context.holding(fragment).is_some_and(Holding::is_writable);

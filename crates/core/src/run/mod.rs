@@ -13,6 +13,7 @@ mod catalog;
 mod changed;
 mod feed;
 mod footprint;
+mod forwarded;
 mod holdings;
 mod memo;
 mod memory;
@@ -110,6 +111,10 @@ pub(crate) struct Run<'a> {
     now: Moment,
     budget: Budget<'a>,
     pub can_write: bool,
+    /// The client's site, if that is another.
+    forwarded_from: Option<SiteId>,
+    /// For a snapshot: the site whose writes it [rehearses](forwarded).
+    pub rehearses_for: Option<SiteId>,
     pub usage: Usage,
     pub at: Position,
     pub writes: WriteSet,
@@ -210,6 +215,8 @@ impl<'a> Run<'a> {
             now,
             budget,
             can_write: true,
+            forwarded_from: None,
+            rehearses_for: None,
             usage: Usage::Undecided,
             at,
             writes: WriteSet::default(),
@@ -254,7 +261,12 @@ impl<'a> Run<'a> {
 
     pub fn execute(mut self, program: &[u8]) -> Result<Ran, DiskError> {
         let context = &self.view.context;
-        let result = context.executor.run(program, &mut self);
+        let (forwarded_from, program) = crate::forwarding::envelope::open(program);
+        self.forwarded_from = forwarded_from;
+        let result = match forwarded_from.is_none_or(|site| context.placement().has_site(site)) {
+            true => context.executor.run(program, &mut self),
+            false => Err(Stop::Retired),
+        };
         if let Some(failure) = self.failure {
             return Err(failure);
         }

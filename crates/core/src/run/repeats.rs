@@ -48,9 +48,14 @@ impl Run<'_> {
             uses.extend(version.and_then(|it| Some((home, trace(it.position, it.value?)))));
         }
         let is_shared = |it: &Fragment| it.table.layout >= LayoutId::PRIVATE && placement.authors(it.owner).len() > 1;
+        // A repeat that sees what its first try wrote at one owner may go on to write at another.
+        let may_be_written = |it: &Fragment| match placement.writers(it.owner).contains(&site) {
+            true => is_shared(it),
+            false => it.is_users() && self.destination_of(*it).is_some(),
+        };
         let earlier = earlier.iter().copied().filter(|&it| self.view.context.holding(it).is_some());
-        let shared = BTreeSet::from_iter(self.reads.fragments().chain(earlier).filter(is_shared).map(|it| it.owner));
-        for owner in shared.into_iter().filter(|&it| placement.writers(it).contains(&site)) {
+        let read = self.reads.fragments().chain(earlier);
+        for owner in BTreeSet::from_iter(read.filter(may_be_written).map(|it| it.owner)) {
             for home in placement.authors(owner).iter().copied().filter(is_foreign) {
                 for receipts in frontier.receipts_from(home).filter(|it| it.placed_as().1 == owner) {
                     uses.extend(

@@ -1,6 +1,7 @@
 //! What a node tells its operator. Everything is by name, so it can be shown as it is.
 
 mod copies;
+mod forwarding;
 mod leading;
 mod names;
 mod outages;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Format, Formats};
 
 pub use self::copies::{CopyStatus, FenceStatus};
+pub use self::forwarding::ForwardingStatus;
 pub use self::leading::{ClockOffset, DetourStatus, LaneStatus, LateTable, LeaderStatus, StreamStatus, TideStatus};
 pub use self::outages::OutageStatus;
 pub use self::placement::{ChangeStatus, PlacementStatus};
@@ -53,6 +55,8 @@ pub struct Status {
     pub pins: usize,
     /// Requests from this node's clients that have no outcome yet.
     pub requests_open: usize,
+    #[serde(default)]
+    pub forwarding: ForwardingStatus,
     /// The size of the stream that is kept for holders.
     pub stream_bytes: u64,
     /// Large updates whose pieces are coming, and which have not committed yet.

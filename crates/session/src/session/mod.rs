@@ -619,7 +619,12 @@ impl<H: Host> Session<H> {
         }
         let goes_on = self.block.transaction.is_some() || self.block.spare.is_some() && ending == Ending::StayOpen;
         let (standing, wait) = ((goes_on, ending == Ending::Commit), self.host().now().since(limit.began));
-        let ran = Ran::new((results.as_ref(), error.as_ref()), standing, wait, &self.settings);
+        let ran = Ran::new(
+            (results.as_ref(), error.as_ref()),
+            standing,
+            wait,
+            (&self.settings, &self.runner.location.plan.placement),
+        );
         self.runner.host.note_ran(&ran, &self.runner.location.plan);
         self.reply(results, error.as_mut(), ending).await;
         self.release_undone_locks();

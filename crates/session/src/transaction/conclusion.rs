@@ -49,6 +49,8 @@ pub struct Receipt {
     pub position: Position,
     pub lag: Duration,
     pub waited_for: Vec<SiteId>,
+    /// The other site to which it was forwarded.
+    pub ran_at: Option<SiteId>,
     /// The site whose stalled copy sent it back to before the connection's last position.
     pub went_back_for: Option<SiteId>,
     /// If it changed the schema, the sites that have not confirmed that.
@@ -61,6 +63,8 @@ pub struct Receipt {
 pub enum Cause {
     Error(SqlError),
     Refused(Refusal),
+    /// By the other site to which it was forwarded, or on the way there.
+    RefusedAt(SiteId, Refusal),
     /// The call with this index no longer gives the answer that the client saw, most likely because of this `row`.
     AnswerChanged {
         call: usize,
@@ -120,6 +124,7 @@ impl Receipt {
             position: answer.position,
             lag: answer.lag,
             waited_for: Vec::new(),
+            ran_at: None,
             went_back_for: answer.went_back_for,
             absent: Vec::new(),
             is_at_each_site: false,
@@ -127,14 +132,21 @@ impl Receipt {
     }
 
     /// The last lines of `EXPLAIN ANALYZE`.
-    pub fn in_words(&self, placement: &tidemark_base::Placement) -> [Vec<tidemark_value::Value>; 2] {
+    pub fn in_words(&self, placement: &tidemark_base::Placement) -> Vec<Vec<tidemark_value::Value>> {
         let sites = Vec::from_iter(self.waited_for.iter().map(|&site| placement.site_name(site)));
         let sites = if sites.is_empty() { "no other port".to_owned() } else { sites.join(", ") };
-        [format!("Waited For: {sites}"), format!("Lag: {} ms", self.lag.as_millis())].map(|line| vec![line.into()])
+        let ran_at = self.ran_at.map(|site| format!("Ran At: {}", placement.site_name(site)));
+        let rest = [format!("Waited For: {sites}"), format!("Lag: {} ms", self.lag.as_millis())];
+        ran_at.into_iter().chain(rest).map(|line| vec![line.into()]).collect()
     }
 
     pub fn of_leader(Finished { position, lag, waited_for, absent, is_at_each_site, .. }: Finished) -> Self {
-        Self { position, lag, waited_for, went_back_for: None, absent, is_at_each_site }
+        Self { position, lag, waited_for, ran_at: None, went_back_for: None, absent, is_at_each_site }
+    }
+
+    pub(super) fn note_ran_at(&mut self, site: SiteId) {
+        self.ran_at = Some(site);
+        self.waited_for.insert(0, site);
     }
 
     pub(super) fn warning(&self, has_lag_limit: bool, location: &Location) -> Option<SqlError> {

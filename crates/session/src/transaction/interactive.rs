@@ -218,6 +218,7 @@ impl Interactive {
         attempt: &Attempt,
     ) -> Progress<(Report, Receipt)> {
         let is_fixed = demands.exactly_at.is_some();
+        self.snapshot.rehearse_for(demands.rehearses_for);
         if !is_fixed {
             self.snapshot.require(demands.read.freshness, demands.read.began, pool);
         }

@@ -23,6 +23,7 @@ use crate::known::Class;
 use crate::memory::Reserve;
 
 /// What came of the local part.
+#[allow(clippy::large_enum_variant, reason = "it is never stored, and every read would pay for a box")]
 pub enum LocalResult {
     Ran {
         report: Report,
@@ -128,6 +129,14 @@ impl Transaction {
             }
         };
         Progress::Done(result)
+    }
+
+    /// Whether its role and its mode allow that. False too if a quick look cannot tell.
+    pub(super) fn may_go_on_to_write(&self, attempt: &Attempt) -> bool {
+        let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
+        let found = classify(self.program.identity.as_deref(), None, std::iter::empty, newest, attempt);
+        self.possible_writes().next().is_some()
+            && matches!(found, Progress::Done((Classification { rights: Ok(rights), .. }, _)) if rights.may_write())
     }
 
     /// Whether the schema has changed since the position of its snapshot.

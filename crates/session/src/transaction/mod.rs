@@ -36,6 +36,7 @@ mod local;
 mod nested;
 mod refresh;
 mod retry_hint;
+mod route;
 mod states;
 
 use std::sync::Arc;
@@ -55,7 +56,7 @@ use self::interactive::Interactive;
 pub use self::local::is_missing_name;
 pub use self::retry_hint::{Rehearsal, Remedy, RetryHint};
 use self::states::Pass;
-pub use self::states::{AwaitingWindow, Confirming, Queueing, State};
+pub use self::states::{AwaitingWindow, Confirming, Drawing, Queueing, State};
 use crate::Location;
 use crate::forecast::BlockKind;
 use crate::habits::Habit;
@@ -126,6 +127,7 @@ pub struct Transaction {
     interactive: Option<Box<Interactive>>,
     /// That of the last call's statement.
     pub known: Option<Arc<Known>>,
+    pub route: route::Route,
     /// How it avoids the fate of an earlier try. It is set before its first run.
     pub remedy: Option<Remedy>,
     /// What blocks like it go on to do, until it has asked for a window.
@@ -158,6 +160,8 @@ struct Demands {
     /// The settings of its first call under `tidemark.counters`.
     counters: Option<Arc<ChangedSettings>>,
     awaits_standby: bool,
+    /// The other site at which it will commit, as of its latest run on a snapshot.
+    rehearses_for: Option<SiteId>,
 }
 
 /// What follows the unanswered calls.
@@ -222,9 +226,11 @@ impl Transaction {
                 may_hold_writes: false,
                 counters: None,
                 awaits_standby: false,
+                rehearses_for: None,
             },
             interactive: None,
             known: None,
+            route: Default::default(),
             remedy: None,
             habit: None,
             pass: None,
@@ -295,6 +301,9 @@ impl Transaction {
         self.client_time += self.answered_at.take().map_or(Duration::ZERO, |answered_at| now.since(answered_at));
         if !is_block {
             self.calls_before_block = self.program.calls.len();
+        }
+        if self.has_answered() {
+            self.route = self.route.going_on();
         }
         State::start(self, ending, is_block)
     }
@@ -539,7 +548,10 @@ impl Transaction {
             self.leased_retry().is_some() || self.earlier_rehearsal.is_some() || self.pass.is_some();
         // It was only too late, and another window holds up less than a lease does.
         let has_missed_window = self.pass.as_ref().is_some_and(|pass| position.tick > pass.position.tick);
-        let retry_hint = if only_reads && !has_asked_for_lease {
+        // A lease would have the owner's own clients wait for this site's link.
+        let retry_hint = if self.route.site().is_some() {
+            None
+        } else if only_reads && !has_asked_for_lease {
             let program = std::mem::replace(&mut self.program, Program::empty());
             RetryHint::for_read(program, self.answered).filter(|_| self.unanswered_bytes <= INLINE_BYTES_MAX)
         } else if self.client_time > LEASED_CLIENT_TIME_MAX {

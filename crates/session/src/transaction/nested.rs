@@ -79,6 +79,7 @@ impl Transaction {
             schema_changes,
             failed_calls,
             demands,
+            route,
             // These are of the unanswered calls.
             unanswered_bytes: _,
             known: _,
@@ -119,6 +120,7 @@ impl Transaction {
         (spare.has_seen_present, spare.has_unchecked_error) = (*has_seen_present, *has_unchecked_error);
         (spare.answered_at, spare.client_time) = (*answered_at, *client_time);
         spare.demands = Demands { timeout: None, ..demands.clone() };
+        spare.route = route.going_on();
         spare.confirmed_reads.clone_from(confirmed_reads);
         spare.unconfirmed.clone_from(unconfirmed);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));

@@ -2,6 +2,7 @@
 //! parent module has the diagram.
 
 mod confirming;
+mod forwarding;
 mod window;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 pub use self::confirming::Confirming;
+use self::forwarding::AskingOwners;
 pub use self::window::AwaitingWindow;
 pub(super) use self::window::Pass;
 use super::drawing::Shortfalls;
@@ -43,6 +45,7 @@ pub enum State {
     Confirming(Confirming),
     CheckingRequestId(Box<CheckingRequestId>, Box<Request>),
     AwaitingWindow(Box<AwaitingWindow>),
+    AskingOwners(Box<AskingOwners>),
     Queueing(Box<Queueing>),
     Refreshing(Box<Refreshing>),
     Drawing(Box<Drawing>),
@@ -116,6 +119,8 @@ struct Execution {
     /// Those of its role, once it has run on this node.
     rights: Rights,
     queueings: u8,
+    /// See [`Report::other_destinations`].
+    other_destinations: Vec<tidemark_base::SiteId>,
 }
 
 struct FinishedRun {
@@ -139,6 +144,7 @@ impl State {
             has_failed_validation: false,
             doubted_failure: None,
             queueings: 0,
+            other_destinations: Vec::new(),
         };
         if execution.transaction.is_repeating {
             return execution.ask_if_repeat(None);
@@ -180,7 +186,7 @@ impl Job for Running {
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<LocalResult> {
         let Execution { transaction, ending, has_caught_up, .. } = &mut self.0;
-        transaction.run_locally(*ending, *has_caught_up, attempt)
+        transaction.run_or_route(*ending, *has_caught_up, attempt)
     }
 }
 
@@ -519,19 +525,19 @@ impl AtLeader {
     pub fn resume(self, submission: Submission, has_timeout: bool) -> State {
         let execution = self.0;
         let unknown = |execution: Execution| match execution.ending {
-            Ending::Commit => State::Concluded(Conclusion::InDoubt),
+            Ending::Commit if !execution.transaction.is_away_to_read() => State::Concluded(Conclusion::InDoubt),
             // It was sent only for its answers.
-            _ => State::refused(Refusal::Unreachable(execution.transaction.location.site)),
+            _ => execution.unreachable(),
         };
         match submission.outcome {
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
-                Ok(report) => execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) }),
+                Ok(report) => execution.conclude_sent(FinishedRun { report, receipt: Receipt::of_leader(finished) }),
                 Err(_) => unknown(execution),
             },
             Outcome::Unknown => unknown(execution),
             Outcome::Refused(Refusal::TimedOut) if submission.was_cancelled => State::failed(errors::cancelled()),
             Outcome::Refused(Refusal::TimedOut) if !has_timeout => State::failed(errors::write_timed_out()),
-            Outcome::Refused(refusal) => State::refused(refusal),
+            Outcome::Refused(refusal) => execution.redirect(refusal),
         }
     }
 }
@@ -542,10 +548,14 @@ impl Execution {
             let what = "committing writes after a change of the schema has failed on the rows of some site";
             return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
         }
+        let (forward_to, freshness) = (self.transaction.route.site(), self.transaction.freshness_to_send());
+        if let Some(site) = forward_to.filter(|_| self.transaction.program.lock_holder.is_some()) {
+            return self.kept_from(site);
+        }
         let (request_id, is_under_way) = (self.request_id(), self.transaction.has_answered());
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
-        let (confirmed, freshness) = (self.transaction.confirmed_by_window(), self.transaction.freshness_at_leader());
+        let confirmed = self.transaction.confirmed_by_window();
         let Transaction { program, interactive, location, demands, early_answers, .. } = &mut *self.transaction;
         let request_id = request_id.map(|it| it.after(early_answers.clone()));
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
@@ -555,6 +565,7 @@ impl Execution {
         let peers = written.map_or_else(Vec::new, |interactive| interactive.eager_peers(location));
         let request = Request {
             program: program.encode_and_share(),
+            forward_to,
             freshness,
             peers,
             is_under_way,
@@ -593,19 +604,14 @@ impl Execution {
             true => request_id.after(early.clone()).for_read(run.receipt.position, run.receipt.lag, answers),
             false => request_id,
         }));
-        self.ask_about_request_id(Some(Ok(run)), &program)
+        self.ask_sites_about_request_id(Some(Ok(run)), program)
     }
 
     /// For a transaction that cannot run. The program has no calls, and does not commit.
     fn ask_if_repeat(self, cause: Option<Cause>) -> State {
         let mut program = self.transaction.program.with_calls(Vec::new());
         program.request_id = self.request_id().map(Box::new);
-        self.ask_about_request_id(cause.map(Err), &program)
-    }
-
-    fn ask_about_request_id(self, run: Option<Result<FinishedRun, Cause>>, program: &Program) -> State {
-        let request = Request { awaits_standby: self.transaction.demands.awaits_standby, ..request_for(program) };
-        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request))
+        self.ask_sites_about_request_id(cause.map(Err), program)
     }
 
     fn draw(self, shortfalls: Shortfalls) -> State {

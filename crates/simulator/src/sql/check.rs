@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Mode, Placement, Position, SiteId};
 
+use super::forwarding::{cannot_sum, has_moved};
 use super::loss::LostSite;
 use super::request::{Attempt, Request, Told, held};
 use super::statement::{Model, Statement, numbers};
@@ -98,6 +99,24 @@ impl Check<'_> {
             "22012" => request.statements.iter().any(|statement| matches!(statement, Statement::DivideByZero)),
             "42501" if message.ends_with("has been retired") => {
                 self.placements.iter().any(|placement| placement.is_retired(attempt.node.site))
+            }
+            "42501" | "55T03" if request.is_forwarded => {
+                let (sites, placement) = ([attempt.node.site, request.site], self.placements[0]);
+                let is_barred = |it: &Statement| match it {
+                    Statement::Sum(_) => cannot_sum(placement, sites, it),
+                    _ => !may_read(placement, request.site, request, it),
+                };
+                self.placements.len() > 1 || has_moved(request, attempt) || request.statements.iter().any(is_barred)
+            }
+            // It has gone after rows that its site lacks, and has written a group's there.
+            "42501"
+                if message.contains("one transaction may not") && self.is_error_due(number, attempt, "55T03", "") =>
+            {
+                true
+            }
+            // It has written a group's rows at another site, and would have gone on to write its own.
+            "55T03" if message.contains("cannot check its read") && self.is_error_due(number, attempt, "42501", "") => {
+                true
             }
             "42501" => {
                 let is_allowed =
@@ -203,8 +222,11 @@ impl Check<'_> {
     /// The answers and the effects of `request` under each placement that allows it.
     fn runs(&self, request: &Request, position: Position, model: &Model) -> Vec<(Vec<String>, Model)> {
         let mut runs = Vec::new();
-        for site in BTreeSet::from_iter(request.attempts.iter().map(|attempt| attempt.node.site)) {
+        for client in BTreeSet::from_iter(request.attempts.iter().map(|attempt| attempt.node.site)) {
             for placement in self.placements {
+                // It ran at the site that writes its receipt.
+                let owner = placement.writers(placement.owner_of(request.site)).last().filter(|_| request.is_forwarded);
+                let site = owner.copied().unwrap_or(client);
                 let mut model = model.clone();
                 // The heir may read at a position from before the loss, but not rows of which no copy was left.
                 if let Some((_, lost_site)) =
@@ -212,9 +234,10 @@ impl Check<'_> {
                 {
                     lost_site.hide_orphans_before(position, &mut model);
                 }
-                let is_held = |table: &str, owner: &str| held(placement, site, table).any(|held| held.0 == owner);
+                let is_held = |table: &str, owner: &str| held(placement, client, table).any(|held| held.0 == owner);
                 let due = Vec::from_iter(request.statements.iter().map(|statement| model.run(statement, is_held)));
                 let is_allowed = |(statement, due): (&Statement, &String)| match statement {
+                    Statement::Sum(_) if site != client => !cannot_sum(placement, [client, site], statement),
                     // It has not come to its write.
                     Statement::Book { berth_owner, .. } if due.starts_with("[-1]") => {
                         !is_barred(placement, site, request, "berths", Some(berth_owner))
@@ -265,6 +288,11 @@ fn note_coverage(request: &Request, index: usize, has_taken_effect: bool, covera
     for (is_reached, path) in [
         (is_committed && request.writes && !request.style.is_interactive, Path::SqlCommittedInOnePiece),
         (is_committed && request.writes && request.style.is_interactive, Path::SqlBlockCommitted),
+        (is_committed && request.is_forwarded && !request.style.is_interactive, Path::ForwardedInOnePiece),
+        (is_committed && request.is_forwarded && request.style.is_interactive, Path::ForwardedBlock),
+        (is_committed && has_moved(request, &request.attempts[index]), Path::RepeatedAtAnotherSite),
+        (told.is_error("40003") && request.is_forwarded && has_taken_effect, Path::ForwardedUnknownButCommitted),
+        (told.is_error("40001") && request.is_forwarded, Path::ForwardedBlockConflicted),
         (is_committed && !request.writes, Path::SqlRead),
         (is_committed && !warnings.is_empty(), Path::SqlReadWithWarning),
         (is_committed && request.writes && *was_cancelled, Path::SqlCancelledTooLate),

@@ -8,6 +8,7 @@ mod background;
 mod check;
 mod client;
 mod contest;
+mod forwarding;
 mod host;
 mod loss;
 mod request;
@@ -295,6 +296,11 @@ impl Simulation {
         else {
             return false;
         };
+        let Request { site, is_forwarded, .. } = self.sql().requests[number];
+        if is_forwarded && self.is_given_up(site) {
+            self.schedule(RECONNECT_PAUSE, Event::SqlAttempt(index));
+            return false;
+        }
         if !self.connect(index, node) {
             if is_drawing || self.sql().coming_habits.is_some() {
                 self.sql().clients[index].next = Some((number, node));
@@ -333,6 +339,8 @@ impl Simulation {
 
     fn draw_request(&mut self, index: usize) -> usize {
         let plan = self.plan_known_to(index);
+        let Client { site, is_reader, .. } = self.sql().clients[index];
+        let owner = self.draw_owner(site, &plan.placement).filter(|_| !is_reader);
         let SqlClients { clients, habits, requests, acknowledged, schema, .. } =
             &mut **self.sql.as_mut().expect("it has clients");
         let (Client { site, is_reader, .. }, dice) = (&clients[index], &mut self.dice);
@@ -342,6 +350,11 @@ impl Simulation {
         let known = if habits.has_everything { known.max(*schema) } else { known };
         let mut drawing = Drawing { dice, habits, placement: &plan.placement, site: *site };
         let mut request = drawing.request(requests.len(), *is_reader, known);
+        if let Some(owner) = owner {
+            drawing.site = owner;
+            let for_owner = drawing.request(requests.len(), false, known);
+            request = if for_owner.writes { drawing.for_client_at(*site, for_owner) } else { request };
+        }
         // The others might decide a change of the schema whose receipt has been lost with its site, and nothing could check it.
         if self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == *site) {
             request.statements.retain(|statement| !statement.changes_schema());
@@ -349,7 +362,9 @@ impl Simulation {
         }
         // Now and then it goes under the id of an acknowledged write. Its own receipt comes first, so the two differ at once.
         let is_used = |used: &&Request| {
-            used.site == *site && used.writes && used.attempts.iter().any(|it| matches!(it.told, Told::Committed(_)))
+            used.site == request.site
+                && used.writes
+                && used.attempts.iter().any(|it| matches!(it.told, Told::Committed(_)))
         };
         let used_id = requests.iter().rev().take(20).filter(is_used).find_map(|used| used.request_id);
         if request.writes && !request.has_counters() && used_id.is_some() && self.dice.chance(0.03) {
@@ -427,6 +442,7 @@ impl Simulation {
         if is_retried {
             self.coverage.reach(Path::SqlRetried);
         }
+        self.pass_repeat_on(index);
         self.note(&fact);
         if !self.is_healed {
             let pause = self.dice.up_to(pause_max);
@@ -501,6 +517,7 @@ impl Simulation {
         sql.nodes.insert(
             node,
             Arc::new(Shared {
+                forwarded: Default::default(),
                 executor: executor.clone(),
                 limits,
                 memory,

@@ -13,7 +13,10 @@ use crate::dice::Dice;
 /// A transaction, with every attempt at it. It is known by its index among all requests.
 #[derive(Debug)]
 pub struct Request {
+    /// The site whose rows it writes.
     pub site: SiteId,
+    /// Whether it was drawn for a client at another.
+    pub is_forwarded: bool,
     pub statements: Vec<Statement>,
     pub style: Style,
     /// Whether it has a receipt among its statements.
@@ -247,7 +250,18 @@ impl Request {
     pub fn new(site: SiteId, statements: Vec<Statement>, writes: bool) -> Self {
         let style = Style { is_block: false, is_interactive: false, is_prepared: false };
         let (request_id, after, timeout, attempts) = Default::default();
-        Self { site, statements, style, writes, rolls_back: false, request_id, after, timeout, attempts }
+        Self {
+            site,
+            is_forwarded: false,
+            statements,
+            style,
+            writes,
+            rolls_back: false,
+            request_id,
+            after,
+            timeout,
+            attempts,
+        }
     }
 
     /// The same transaction as a new request, with this `number`.

@@ -11,6 +11,7 @@ use crate::cluster::{millis, start_with};
 
 mod counters;
 mod crowds;
+mod forwarding;
 mod handovers;
 mod windows;
 

@@ -228,7 +228,7 @@ impl Reference {
 
 /// Whether a transaction that writes may read these rows here.
 fn is_usable(table: &Table, owner: OwnerId, access: &dyn Access) -> bool {
-    let holding = access.placement().holding(access.site(), Fragment { table: table.id, owner });
+    let holding = access.placement().holding(access.writing_site(), Fragment { table: table.id, owner });
     holding.is_some_and(|holding| holding.mode != Mode::Report) && table.owners(access.placement()).contains(&owner)
 }
 

@@ -16,6 +16,12 @@ use crate::role::Requirement;
 use crate::setting::{ROW_SECURITY, changed};
 use crate::{Group, Notice, Severity, drawing};
 
+impl Machine<'_> {
+    fn client_site_name(&self) -> &str {
+        self.access.placement().site_name(self.access.client_site())
+    }
+}
+
 impl<'run> Machine<'run> {
     #[inline(never)]
     pub fn intrinsic(&mut self, intrinsic: &Intrinsic) -> Result<Value> {
@@ -27,7 +33,7 @@ impl<'run> Machine<'run> {
         }
         let text = |index: usize| values[index].as_str().unwrap_or_default();
         let sequence = match intrinsic.operation {
-            Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
+            Operation::LocalSite => return Ok(Value::text(self.client_site_name())),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
             Operation::ExactText => return self.made(tidemark_value::wire::exact_text(&values[0]).into()),
             Operation::Pick(function) => {

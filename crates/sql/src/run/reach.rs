@@ -2,7 +2,7 @@
 //! statement unless they are all held here. Its scans then [read](Machine::may_read) those owners and skip the others.
 
 use smallvec::SmallVec;
-use tidemark_base::{Direction, Format, Fragment, Mode, OwnerId, Scope, Stop};
+use tidemark_base::{Direction, Format, Fragment, Mode, OwnerId, Stop};
 use tidemark_value::{Cast, Type, Value};
 
 use super::scan::{Reading, refusal};
@@ -105,11 +105,12 @@ impl Machine<'_> {
             return false;
         }
         let holding = self.access.placement().holding(self.access.site(), Fragment { table: table.id, owner });
-        holding.is_some_and(|holding| holding.mode != Mode::Report) && (self.scope != Scope::Own || self.writes(owner))
+        holding.is_some_and(|holding| holding.mode != Mode::Report)
+            && scope::covers(self.scope, table, owner, self.access)
     }
 
     fn writes(&self, owner: OwnerId) -> bool {
-        self.access.placement().writers(owner).contains(&self.access.site())
+        self.access.placement().writers(owner).contains(&self.access.writing_site())
     }
 
     #[inline(never)]

@@ -95,16 +95,22 @@ impl<'run> Machine<'run> {
 
     /// Refuses a write elsewhere even if it would change no row, so that it is not told apart by what a stale copy holds.
     #[inline(never)]
-    fn require_home(&self, write: &Write, home: &str) -> Checked<()> {
-        let (placement, site) = (self.access.placement(), self.access.site());
-        if placement.owner_named(home).is_some_and(|owner| placement.writers(owner).contains(&site)) {
+    fn require_home(&self, write: &Write, home: &str) -> Result {
+        let (placement, owner) = (self.access.placement(), self.access.placement().owner_named(home));
+        if owner.is_some_and(|owner| placement.writers(owner).contains(&self.access.writing_site())) {
             return Ok(());
         }
-        let (table, site) = (&write.table.name, placement.site_name(site));
+        let rows = owner.map(|owner| Fragment { table: write.table.id, owner });
+        if let Some(rows) = rows.filter(|&rows| self.access.destination(rows).is_some()) {
+            return Err(Stop::NotOwned(rows).into());
+        }
+        let accepting = owner.map(|owner| placement.how_to_accept_writes(owner, self.access.client_site()));
+        let (table, site) = (&write.table.name, placement.site_name(self.access.client_site()));
         let message = format!("table {table} can be written only at {home}, its home site, and this is {site}");
-        Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_hint(format!(
-            "Connect to {home}, or give the table an owner column so that each site writes its own rows."
-        )))
+        let hint =
+            format!("Connect to {home}, or give the table an owner column so that each site writes its own rows.");
+        let hint = accepting.into_iter().fold(hint, |hint, accepting| format!("{hint} {accepting}"));
+        Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_hint(hint).into())
     }
 
     /// An `UPDATE`, or without a `change` a `DELETE`, that finishes with each row before it looks at the next.
@@ -459,7 +465,7 @@ impl<'run> Machine<'run> {
     fn occupant(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
         let Some(row) = self.access.get(key).map_err(|stop| refusal(stop, true))? else { return Ok(None) };
         let fragment = Fragment::of(key);
-        match self.access.placement().holding(self.access.site(), fragment) {
+        match self.access.placement().holding(self.access.writing_site(), fragment) {
             Some(holding) if holding.is_writable() => Ok(Some(row)),
             _ => Err(Stop::NotOwned(fragment)),
         }

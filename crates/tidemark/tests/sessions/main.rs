@@ -2,6 +2,7 @@
 
 mod early_draws;
 mod feed;
+mod forwarding;
 mod freshness;
 mod homes;
 mod lanes;

@@ -7,3 +7,4 @@ mod psql;
 mod quick_starts;
 #[path = "../support/mod.rs"]
 mod support;
+mod transhipment;

@@ -102,6 +102,10 @@ impl Scheduler {
         self.transactions.len()
     }
 
+    pub fn ready_count(&self) -> usize {
+        self.transactions.queued_count() + self.prefetch.len()
+    }
+
     pub fn delay_from_overload(&self, now: Moment) -> Duration {
         self.admission.delay_from_overload(now)
     }
@@ -175,7 +179,7 @@ impl Scheduler {
     }
 
     fn admits(&mut self, now: Moment, request: &Request) -> bool {
-        let (open, queued) = (self.transactions.len(), self.transactions.queued_count() + self.prefetch.len());
+        let (open, queued) = (self.transactions.len(), self.ready_count());
         if !self.row_queues.admits(now, request) {
             self.admission.shed += 1;
             return false;

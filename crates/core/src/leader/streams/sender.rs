@@ -79,6 +79,11 @@ impl Sender {
         self.look_at_all();
     }
 
+    /// Has `holder` sent each new mark up to `tick`, even if its clock follows none.
+    pub fn want_marks(&mut self, holder: SiteId, tick: Tick) {
+        self.cursors.get_mut(&holder).into_iter().for_each(|cursor| cursor.wants_marks_through = tick);
+    }
+
     /// How much of the stream `holder` has committed, if it has told this leader.
     pub fn confirmed_by(&self, holder: SiteId) -> Option<StreamNumber> {
         self.cursors.get(&holder).map(|cursor| cursor.confirmed)

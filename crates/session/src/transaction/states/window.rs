@@ -39,6 +39,7 @@ impl Execution {
         let is_due = self.ending == Ending::StayOpen
             && matches!(run.report.end, End::Done)
             && self.rights.may_write()
+            && transaction.route.site().is_none()
             && !transaction.is_read_only()
             && !transaction.demands.read.freshness.wants_present();
         let calls = transaction.program.calls.len();
@@ -115,6 +116,7 @@ impl Transaction {
         let copies = Vec::from_iter(copies.filter(|&(fragment, summary)| view.needs_turn(fragment, summary)));
         // An early row needs a fence, which starts only after several windows.
         let is_suited = !copies.is_empty()
+            && self.route.site().is_none()
             && (self.has_written() || self.possible_writes().any(|statement| statement.is_write()))
             && interactive.written_rows().all(|key| view.writes_late(Fragment::of(key)));
         is_suited.then(|| Lesson {

@@ -69,6 +69,9 @@ impl Explainer<'_, '_, '_> {
             }
             let placement = self.machine.access.placement();
             let needs = match self.holding(&write.table, owner).filter(|holding| holding.is_writable()) {
+                None if let Some(site) = self.machine.access.destination(Fragment { table: write.table.id, owner }) => {
+                    format!("forwarded to {}", placement.site_name(site))
+                }
                 None if !owners.exact => continue,
                 None => "refused, as this site does not own the rows".to_owned(),
                 Some(holding) if holding.eager_peers.is_empty() => "needs no other port".to_owned(),

@@ -29,6 +29,12 @@ impl Scheduler {
         if ran.result == Err(Stop::OutOfTime) {
             return Decision::End(Outcome::Refused(Refusal::TimedOut));
         }
+        // Its session takes it to the owner, so whether its reads are fresh is of no interest here.
+        if let Err(stop @ (Stop::NotOwned(fragment) | Stop::NotHeld(fragment))) = &ran.result
+            && self.context.plan.destination(self.context.site, *fragment).is_some()
+        {
+            return Decision::End(Outcome::Refused(Refusal::Stopped(stop.clone())));
+        }
         if SchemaQueue::is_outdated(env, it, &ran) {
             self.execution.long.forget(id);
             self.stager.discard(id, env.pending);

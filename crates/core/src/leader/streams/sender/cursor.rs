@@ -27,6 +27,7 @@ pub(super) struct Cursor {
     /// What the holder has if no packet was lost. Before `sent` when the records between were not for it.
     after: StreamNumber,
     marks: Marks,
+    pub wants_marks_through: Tick,
     /// Whether the holder's clock or reads wait on this site's early mark.
     needs_marks: bool,
     /// Whether it holds any of this site's late fragments.
@@ -69,6 +70,7 @@ impl Cursor {
             accepted: StreamNumber(0),
             sent: StreamNumber(0),
             after: StreamNumber(0),
+            wants_marks_through: Tick(0),
             marks: Marks::default(),
             needs_marks: context.placement().marked_writers(holder).contains(&context.site),
             holds_late: false,
@@ -173,6 +175,7 @@ impl Cursor {
         let has_early_mark = passes_tide || marks.early.since(self.marks.early) >= tuning.clocks.mark_interval / 2;
         let has_late_mark = self.marks.late < last_step || marks.summary > self.marks.summary.max(marks.late);
         self.urgent > self.sent
+            || (has_early_mark || self.marks.late < last_step) && self.marks.late < self.wants_marks_through
             || has_early_mark && (self.needs_marks || has_records || self.is_paced)
             || has_late_mark && self.holds_late
     }

@@ -1,0 +1,300 @@
+//! Finds out whether a transaction belongs at another site, which owns the rows that it writes, and how much of it can run here.
+//!
+//! Nothing tells in advance whose rows a statement writes. So a transaction starts out as any other, and is **sent away** when a run
+//! stops at another owner's rows. A connection that has lately had that happen **scouts** first, with a run on its own node.
+//!
+//! A block that is away is **rehearsed** on this site's copy, and only its COMMIT goes to the owner, which checks every answer
+//! as any leader does. A statement goes there too, with all those before it and without effect, if the copy lacks its rows or
+//! cannot vouch for its answer. So a rehearsal that is wrong costs a `40001`, and never decides what is written.
+
+use std::time::Duration;
+
+use tidemark_base::{Access, Fragment, Mode, Position, SiteId, Stop, Workload};
+use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, Snapshot, Step};
+use tidemark_executor::{Answer, End, Report, RequestId, rights_of};
+use tidemark_sql::Error;
+use tidemark_sql::setting::{WRITE_OWNERS, changed};
+
+use super::local::LocalResult;
+use super::{DroppedCalls, Ending, Receipt, Transaction};
+use crate::forwarding::Memory;
+use crate::job::{Attempt, INLINE_BYTES_MAX, Progress};
+
+/// A rehearsal waits this long for a copy, or for a round trip if that is longer. Then the owner is the quicker way.
+const COPY_WAIT_MAX: Duration = Duration::from_millis(200);
+/// How many other sites one run of the calls may try.
+const VISITS_MAX: usize = 3;
+
+#[derive(Default)]
+pub struct Route {
+    pub(super) away: Option<Away>,
+    /// The sites that have been tried for the unanswered calls.
+    visited: Vec<SiteId>,
+    has_scouted: bool,
+    /// What its connection and its node knew when it began. There is none if the site forwards nothing.
+    pub memory: Option<Box<Memory>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Away {
+    pub site: SiteId,
+    /// The rows for which it went there, if it only had to read those, and has written none since.
+    pub only_to_read: Option<Fragment>,
+    /// Whether its client has had an answer since. It can then go nowhere else.
+    pub is_bound: bool,
+    /// Whether its snapshot is kept at or after a run at that site, and so has all that was answered there when it began.
+    has_seen_present: bool,
+    is_rehearsed: bool,
+}
+
+impl Away {
+    fn is_guess(self) -> bool {
+        self.only_to_read.is_some()
+    }
+
+    fn to(site: SiteId) -> Self {
+        Self { site, only_to_read: None, is_bound: false, has_seen_present: false, is_rehearsed: false }
+    }
+}
+
+impl Route {
+    pub fn site(&self) -> Option<SiteId> {
+        self.away.map(|away| away.site)
+    }
+
+    /// For the next calls of a transaction that has had answers, or for a copy of it.
+    pub(super) fn going_on(&self) -> Self {
+        let away = self.away.map(|away| Away { is_bound: true, ..away });
+        Self { away, memory: self.memory.clone(), ..Self::default() }
+    }
+}
+
+impl Transaction {
+    /// As [`Self::run_locally`], but [`LocalResult::NeedsLeader`] means the owner's if the transaction is away by then.
+    pub(super) fn run_or_route(
+        &mut self,
+        ending: Ending,
+        has_caught_up: bool,
+        attempt: &Attempt,
+    ) -> Progress<LocalResult> {
+        if self.route.memory.is_none() {
+            return self.run_locally(ending, has_caught_up, attempt);
+        }
+        loop {
+            let is_block = self.interactive.is_some();
+            if is_block && self.route.away.is_some_and(|away| !away.is_rehearsed || ending == Ending::Commit) {
+                return Progress::Done(self.with_usual_draws(attempt));
+            }
+            self.demands.rehearses_for = self.route.site();
+            let mut progress = self.run_locally(ending, has_caught_up, attempt);
+            match &mut progress {
+                Progress::Done(LocalResult::NeedsLeader) if !is_block => return Progress::Done(self.scout(attempt)),
+                Progress::Done(LocalResult::Ran { receipt, copies_read, .. })
+                    if self.must_see_forwarded_write(receipt, copies_read) => {}
+                Progress::Done(LocalResult::Ran { report, is_fruitless_write, .. }) if self.route.away.is_some() => {
+                    let is_fruitless_write = std::mem::take(is_fruitless_write);
+                    let needs_owner = self.needs_owner(report, is_fruitless_write);
+                    return if needs_owner { Progress::Done(LocalResult::NeedsLeader) } else { progress };
+                }
+                Progress::Done(LocalResult::Stopped(stop) | LocalResult::StoppedUnlessRepeat(stop))
+                | Progress::Refused(Refusal::Stopped(stop @ (Stop::NotHeld(_) | Stop::NotOwned(_)))) => {
+                    if let Some(away) = &mut self.route.away {
+                        away.is_rehearsed = false;
+                    } else if !self.follow_from_here(stop, attempt) {
+                        return progress;
+                    }
+                }
+                Progress::Wait(..) if let Some(away) = self.route.away.filter(|_| is_block) => {
+                    let patience = self.location.plan.round_trip(self.location.site, away.site).max(COPY_WAIT_MAX);
+                    let is_patient = attempt.now.since(attempt.time_limit.began) < patience;
+                    return if is_patient { progress } else { Progress::Done(LocalResult::NeedsLeader) };
+                }
+                _ => return progress,
+            }
+        }
+    }
+
+    /// As [`Self::follow`], for a run on this node. An ORM fetches a row before it saves it, so a block that may yet write goes after
+    /// rows that are not held here.
+    fn follow_from_here(&mut self, stop: &Stop, attempt: &Attempt) -> bool {
+        let Stop::NotHeld(rows) = *stop else { return self.follow(stop) };
+        let is_lacking = self.interactive.is_some() && self.holding_mode(rows).is_none();
+        is_lacking && self.may_go_on_to_write(attempt) && self.follow(stop)
+    }
+
+    /// A run, here or where it is away, has come to this `stop`. Returns whether there is another site to try, and sets out for it.
+    pub(super) fn follow(&mut self, stop: &Stop) -> bool {
+        let (away, here) = (self.route.away, self.location.site);
+        let (fragment, only_to_read) = match *stop {
+            Stop::NotOwned(fragment) => (fragment, None),
+            Stop::NotHeld(fragment) if away.is_none_or(Away::is_guess) => (fragment, Some(fragment)),
+            _ => return false,
+        };
+        if away.is_some_and(|away| away.is_bound) || !self.may_be_forwarded() {
+            return false;
+        }
+        let is_ours = fragment.is_users() && self.location.plan.placement.writers(fragment.owner).contains(&here);
+        let visited = &mut self.route.visited;
+        let next = self.location.plan.destination(here, fragment);
+        let next = next.filter(|site| !visited.contains(site) && visited.len() < VISITS_MAX);
+        if next.is_none() && !(is_ours && away.is_some()) {
+            return false;
+        }
+        visited.extend(next);
+        let is_rehearsed = self.route.memory.as_ref().is_some_and(|memory| memory.rehearses);
+        self.route.away = next.map(|site| Away { only_to_read, is_rehearsed, ..Away::to(site) });
+        self.request_id_checked_for = None;
+        self.interactive.iter_mut().for_each(|interactive| interactive.require_replay());
+        true
+    }
+
+    /// The owner has run its calls at `position`, and it stays open.
+    pub(super) fn note_run_away(&mut self, position: Position, answers: &[Answer]) {
+        if let Some(away) = &mut self.route.away {
+            away.has_seen_present = true;
+            away.only_to_read.take_if(|_| answers.iter().any(|it| it.rows_written > Some(0)));
+        }
+        self.has_tried_to_write |= answers.iter().any(|it| it.rows_written.is_some());
+        self.request_id_checked_for = Some(position);
+        self.stay_after(Some(position));
+        self.restart_from(position);
+    }
+
+    /// Whether its COMMIT has gone away only to have its reads checked, and so has no outcome to be in doubt about.
+    pub(super) fn is_away_to_read(&self) -> bool {
+        let is_idle = !self.has_tried_to_write && self.unanswered().is_empty() && self.request_id.is_none();
+        is_idle && self.route.away.is_some_and(Away::is_guess)
+    }
+
+    /// `site` has its request id, and the rest of its first answers.
+    pub(super) fn note_repeat_at(&mut self, site: SiteId) {
+        self.route.away = Some(Away { is_bound: true, ..Away::to(site) });
+    }
+
+    /// What to demand of the leader that runs it. Each site's clock is its own, so only this keeps a connection's positions in order.
+    pub(super) fn freshness_to_send(&self) -> Freshness {
+        let last_forwarded = || self.route.memory.as_ref().and_then(|memory| memory.own.values().max().copied());
+        let (demanded, after) = match self.route.away {
+            Some(_) => (self.demands.read.freshness, self.position().max(Some(self.demands.read.previous))),
+            None => (self.freshness_at_leader(), last_forwarded()),
+        };
+        demanded.and(Freshness { max_lag: None, after })
+    }
+
+    /// The sites that it would have been sent to, had it written the rows that it has read on its snapshot.
+    pub(super) fn destinations_of_reads(&self) -> Vec<SiteId> {
+        let read = self.copies_relied_on().filter(|_| self.route.memory.is_some());
+        let sites = read.filter_map(|fragment| self.location.plan.destination(self.location.site, fragment));
+        std::collections::BTreeSet::from_iter(sites).into_iter().collect()
+    }
+
+    /// A change of the schema is decided by all sites, and a part of `tidemark each` is for its own site's rows.
+    fn may_be_forwarded(&self) -> bool {
+        let is_part = |call: &tidemark_executor::Call| changed(call.settings.as_deref(), WRITE_OWNERS).is_some();
+        self.route.memory.is_some() && !self.has_schema_changes() && !self.program.calls.iter().any(is_part)
+    }
+
+    /// Whether the owner must give the answers, in place of those of this rehearsal.
+    fn needs_owner(&mut self, report: &Report, is_fruitless_write: bool) -> bool {
+        let Some(mut away) = self.route.away else { return false };
+        let is_only_its = |it: Fragment| self.location.plan.placement.writers(it.owner) == [away.site];
+        let is_fresh = away.has_seen_present && self.copies_relied_on().all(is_only_its);
+        let is_trusted = match &report.end {
+            End::Done => is_fresh || !is_fruitless_write,
+            End::Failed(error) => is_fresh && error.code.as_str().starts_with("23"),
+            End::NeedsValues(_) => true,
+            _ => {
+                away.is_rehearsed = false;
+                false
+            }
+        };
+        self.route.away = Some(away);
+        !is_trusted
+    }
+
+    /// Runs a transaction that is about to go to a leader, without effect, to find its owner and count the values that it draws
+    /// there. That only saves trips, so it is left out if it cannot be done at once.
+    fn scout(&mut self, attempt: &Attempt) -> LocalResult {
+        let is_wanted = self.route.away.is_some() || self.route.memory.as_ref().is_some_and(|memory| memory.scouts);
+        if !is_wanted
+            || self.unanswered_bytes > INLINE_BYTES_MAX
+            || std::mem::replace(&mut self.route.has_scouted, true)
+        {
+            return LocalResult::NeedsLeader;
+        }
+        if self.route.away.is_none_or(Away::is_guess)
+            && let Step::Refused(Refusal::Stopped(stop)) = self.try_out(None, attempt)
+        {
+            // Only a write of this site's own rows is stopped by a copy that is held.
+            let is_own_write = matches!(stop, Stop::NotHeld(it) if self.holding_mode(it).is_some());
+            let mut tried = std::mem::take(&mut self.route.visited);
+            if let Stop::NotHeld(copy) = stop {
+                tried.extend(self.location.plan.destination(self.location.site, copy).filter(|_| is_own_write));
+            }
+            let guessed = self.route.away.take();
+            if is_own_write || !self.follow(&stop) {
+                (self.route.visited, self.route.away) = (tried, guessed.filter(|_| !is_own_write));
+            }
+        }
+        let Some(site) = self.route.site() else { return LocalResult::NeedsLeader };
+        match self.try_out(Some(site), attempt) {
+            Step::Done(Some(Report { end: End::NeedsValues(lacks), .. }))
+                if lacks.iter().all(|it| it.1.lacks_values()) =>
+            {
+                LocalResult::NeedsValues(lacks)
+            }
+            Step::Done(_) => LocalResult::NeedsLeader,
+            _ => self.with_usual_draws(attempt),
+        }
+    }
+
+    /// For calls that go to the owner without a run here.
+    fn with_usual_draws(&self, attempt: &Attempt) -> LocalResult {
+        let calls = (self.answered..).zip(self.unanswered()).filter(|_| self.unanswered_bytes <= INLINE_BYTES_MAX);
+        attempt.shared.forwarded.usual_draws(calls, attempt).map_or(LocalResult::NeedsLeader, LocalResult::NeedsValues)
+    }
+
+    /// It gives no report if the role has no rights, or this site has the request id: its leader will say so.
+    fn try_out(&self, rehearses_for: Option<SiteId>, attempt: &Attempt) -> Step<Option<Report>> {
+        let (freshness, previous, workload) = (Freshness::default(), Position::MIN, Workload::Write);
+        let mut snapshot = Snapshot::new(ReadRequest { freshness, previous, workload, ..self.demands.read }, true);
+        snapshot.rehearse_for(rehearses_for);
+        let identity = self.program.identity.as_deref();
+        let id = self.request_id.clone().map(|name| RequestId::new(name, &[], &[], 0, &DroppedCalls::default()));
+        let mut run = |access: &mut dyn Access| {
+            let is_used = id.as_ref().map(|id| id.is_used(identity, access)).transpose()? == Some(true);
+            let rights = Error::apart(rights_of(identity, access))?.ok().filter(|_| !is_used);
+            rights.map(|rights| attempt.run(rights).program(&self.program, 0, access)).transpose()
+        };
+        match snapshot.run(attempt.view, attempt.now, attempt.budget, &mut run) {
+            Step::Replay => snapshot.run(attempt.view, attempt.now, attempt.budget, &mut run),
+            step => step,
+        }
+    }
+
+    /// Whether it has read the rows of a site from before a write that was forwarded there, and has been set to run again.
+    ///
+    /// Its own connection's write it must see, even if the copy has stalled. One of its node's it waits for too, since a pool may
+    /// give a client another connection for the next read. A block spares that wait for the copies that bookings read.
+    fn must_see_forwarded_write(&mut self, receipt: &Receipt, read_on_view: &CopiesRead) -> bool {
+        let Some(memory) = self.route.memory.as_ref().filter(|_| self.demands.exactly_at.is_none()) else {
+            return false;
+        };
+        let (mut own, mut of_node) = (None, None);
+        for (fragment, _) in self.interactive.as_ref().map_or(read_on_view, |it| it.copies_read()).iter() {
+            let Some(site) = self.location.plan.destination(self.location.site, fragment) else { continue };
+            own = own.max(memory.own.get(&site).copied());
+            let is_for_bookings = self.interactive.is_some() && self.holding_mode(fragment) != Some(Mode::Report);
+            of_node =
+                of_node.max(memory.of_node.get(&site).copied().filter(|_| !is_for_bookings && !self.has_answered()));
+        }
+        let own = own.filter(|&it| it > receipt.position && Some(it) > self.demands.read.freshness.after);
+        let of_node = of_node.filter(|&it| it > receipt.position.max(self.demands.read.previous));
+        self.stay_after(own);
+        own.max(of_node).inspect(|&position| self.restart_from(position)).is_some()
+    }
+
+    fn holding_mode(&self, fragment: Fragment) -> Option<Mode> {
+        self.location.plan.placement.holding(self.location.site, fragment).map(|holding| holding.mode)
+    }
+}

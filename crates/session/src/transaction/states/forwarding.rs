@@ -1,0 +1,198 @@
+//! The transitions of a transaction that runs at another site, or may have. See [`crate::transaction::route`].
+
+use tidemark_base::{Fragment, OwnerId, SiteId, Stop, encoding};
+use tidemark_core::{Outcome, Refusal, Request};
+use tidemark_executor::{Call, DroppedCalls, End, Program, Report, RequestId};
+use tidemark_sql::{Demand, Rights};
+
+use super::{CheckingRequestId, Drawing, Execution, FinishedRun, Running, State};
+use crate::transaction::{Cause, Conclusion, Ending, Receipt};
+use crate::{Submission, errors, request_for};
+
+/// Asks other sites about its request id, one after another, and then its own.
+pub struct AskingOwners {
+    execution: Execution,
+    run: Option<Result<FinishedRun, Cause>>,
+    /// The program for its own site, and one that only looks the id up.
+    program: Program,
+    lookup: Program,
+    /// The last is being asked. Each has whether it is to use the id up.
+    questions: Vec<(SiteId, bool)>,
+}
+
+impl Execution {
+    /// Takes the refusal of a run at its own site's leader, or at the site to which it was sent.
+    pub(super) fn redirect(mut self, refusal: Refusal) -> State {
+        let site = self.transaction.route.site();
+        if matches!(&refusal, Refusal::Stopped(stop) if self.transaction.follow(stop)) {
+            return State::Running(Running(Self { was_sent: false, ..self }));
+        }
+        match (&refusal, self.transaction.route.away.filter(|away| away.is_bound).and_then(|away| away.only_to_read)) {
+            // It has turned out to belong elsewhere, and no other site has what it has read.
+            (Refusal::Stopped(Stop::NotOwned(written)), Some(read)) if written.is_users() => {
+                refused_at(None, Refusal::Stopped(Stop::NotHeld(read)))
+            }
+            _ => refused_at(site, refusal),
+        }
+    }
+
+    /// For a run that could have had no effect, and has given no answer.
+    pub(super) fn unreachable(self) -> State {
+        let away = self.transaction.route.site();
+        refused_at(away, Refusal::Unreachable(away.unwrap_or(self.transaction.location.site)))
+    }
+
+    /// It must run at `site`, but relies on what only its own has.
+    pub(super) fn kept_from(self, site: SiteId) -> State {
+        State::failed(errors::kept_at_clients_site(self.transaction.location.plan.placement.site_name(site)))
+    }
+
+    /// Takes the report of such a run.
+    pub(super) fn conclude_sent(mut self, mut run: FinishedRun) -> State {
+        let others = run.report.other_destinations.take().and_then(|sites| self.sites_to_ask(&sites.0));
+        if others.is_some() && self.ending == Ending::Commit {
+            self.transaction.route.away = None;
+        }
+        if let Some(site) = self.transaction.route.site() {
+            run.receipt.note_ran_at(site);
+            match &run.report.end {
+                End::Done | End::Failed(_) if self.ending == Ending::StayOpen => {
+                    self.transaction.note_run_away(run.receipt.position, &run.report.answers)
+                }
+                End::NeedsValues(lacks) if lacks.iter().any(|(_, it)| it.lock.is_some() || it.errand.is_some()) => {
+                    return self.kept_from(site);
+                }
+                _ => {}
+            }
+            return self.conclude(run);
+        }
+        let Some(sites) = others else { return self.conclude(run) };
+        // The leader has committed nothing. Its answers are recorded as a read's, once those sites have had their say.
+        (self.other_destinations, self.transaction.has_tried_to_write) = (sites, true);
+        self.transaction.request_id_checked_for = None;
+        self.check_request_id(run, Rights::ADMINISTRATOR)
+    }
+
+    /// Those that answer for the ids of `homes`, besides its own site, which is always asked. None if none of them can be asked.
+    fn sites_to_ask(&self, homes: &[SiteId]) -> Option<Vec<SiteId>> {
+        let (plan, here) = (&self.transaction.location.plan, self.transaction.location.site);
+        let keeper = |&home: &SiteId| plan.destination(here, Fragment::private(OwnerId(home.0))).unwrap_or(home);
+        let sites = homes.iter().map(keeper).filter(|&site| site != here && plan.runs_writes_from(site, here));
+        Some(Vec::from_iter(sites)).filter(|sites| !sites.is_empty() || homes == [here])
+    }
+
+    /// Has `program` ask about the request id at each site that may have it.
+    ///
+    /// A transaction that has written nothing cannot tell whose rows another attempt has written, or will. So each owner that it has
+    /// read is asked. If it has tried to write, its client takes "sold out" for the outcome, and the id is used up at them all. But none
+    /// may record that while another has a commit.
+    pub(super) fn ask_sites_about_request_id(
+        mut self,
+        run: Option<Result<FinishedRun, Cause>>,
+        program: Program,
+    ) -> State {
+        let transaction = &*self.transaction;
+        let is_outcome = self.is_fruitless_write || self.ending == Ending::Commit && self.is_block;
+        let sites = match transaction.route.site() {
+            Some(site) => vec![site],
+            None if !self.other_destinations.is_empty() => std::mem::take(&mut self.other_destinations),
+            None if is_outcome && !transaction.has_written() && !transaction.is_read_only() => {
+                transaction.destinations_of_reads()
+            }
+            None => Vec::new(),
+        };
+        let Some((_, others)) = sites.split_last() else { return self.ask_leader_about_request_id(run, &program) };
+        let records = program.commit && transaction.has_tried_to_write;
+        let recorded = sites.iter().filter(|_| records).map(|&site| (site, true));
+        let looked_up = if records { others } else { &sites[..] }.iter().map(|&site| (site, false));
+        let questions = recorded.chain(looked_up).collect();
+        let lookup =
+            Program { request_id: self.request_id_to_look_up().map(Box::new), ..program.with_calls(Vec::new()) };
+        State::AskingOwners(Box::new(AskingOwners { execution: self, run, program, lookup, questions }))
+    }
+
+    fn ask_leader_about_request_id(self, run: Option<Result<FinishedRun, Cause>>, program: &Program) -> State {
+        let request = Request { awaits_standby: self.transaction.demands.awaits_standby, ..request_for(program) };
+        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request))
+    }
+
+    /// A block that has been shown its first attempt's effects has gone on otherwise than that. Only its first query is sure to be the same.
+    fn request_id_to_look_up(&self) -> Option<RequestId> {
+        let transaction = &*self.transaction;
+        let first = transaction.program.calls.iter().position(|call| !call.is_lookup);
+        let Some(first) = first.filter(|_| self.is_block && transaction.route.away.is_none()) else {
+            return self.request_id();
+        };
+        let (calls, in_force) = (&transaction.program.calls[..=first], vec![true; first + 1]);
+        Some(RequestId::new(transaction.request_id.clone()?, calls, &in_force, 0, &DroppedCalls::default()))
+    }
+}
+
+impl Drawing {
+    /// If it has been at another site in vain: each call that has lacked values there, and which.
+    pub fn lacked_at_owner(&self) -> impl Iterator<Item = (&Call, &[Demand])> {
+        let Execution { transaction, was_sent, .. } = &self.execution;
+        let lacked = self.shortfalls.iter().filter(|_| *was_sent && transaction.route.site().is_some());
+        lacked.filter_map(|(index, it)| Some((transaction.program.calls.get(*index)?, &it.demands[..])))
+    }
+}
+
+impl AskingOwners {
+    pub fn request(&self) -> Request {
+        let (site, records) = self.question();
+        let program = Program { lock_holder: None, ..if records { &self.program } else { &self.lookup }.clone() };
+        let awaits_standby = self.execution.transaction.demands.awaits_standby;
+        Request { forward_to: Some(site), awaits_standby, ..request_for(&program) }
+    }
+
+    pub fn resume(mut self: Box<Self>, submission: Submission) -> State {
+        let (site, records) = self.question();
+        let finished = match submission.outcome {
+            Outcome::Finished(finished) => finished,
+            Outcome::Unknown if records => return State::Concluded(Conclusion::InDoubt),
+            _ if submission.was_cancelled => return State::failed(errors::cancelled()),
+            Outcome::Unknown => return refused_at(Some(site), Refusal::Unreachable(site)),
+            Outcome::Refused(refusal) => return refused_at(Some(site), refusal),
+        };
+        let is_away = self.execution.transaction.route.away.is_some();
+        match encoding::decode::<Report>(&finished.answer) {
+            Ok(Report { end: End::Done, .. }) => {}
+            // No attempt of this role can have run there.
+            Ok(Report { end: End::Failed(error), .. })
+                if error.code == tidemark_value::sqlstate::INSUFFICIENT_PRIVILEGE && !is_away => {}
+            Ok(Report { end: End::RequestIdTaken(_), .. }) if !is_away && records && self.execution.is_block => {
+                self.questions.splice(self.questions.len() - 1.., [(site, false)]);
+                return State::AskingOwners(self);
+            }
+            // Each site has ids of its own, and this request writes nothing there.
+            Ok(Report { end: End::RequestIdTaken(_), .. }) if !is_away => {}
+            Ok(Report { end: End::Failed(error), .. }) => return State::failed(error),
+            Ok(report) => {
+                let mut receipt = Receipt::of_leader(finished);
+                receipt.note_ran_at(site);
+                self.execution.transaction.note_repeat_at(site);
+                self.execution.transaction.is_repeating |= matches!(report.end, End::NeedsValues(_));
+                return self.execution.conclude(FinishedRun { report, receipt });
+            }
+            Err(_) => return State::failed(errors::internal("the owner's answer cannot be read")),
+        }
+        self.questions.pop();
+        match self.questions.is_empty() {
+            true => self.execution.ask_leader_about_request_id(self.run, &self.program),
+            false => State::AskingOwners(self),
+        }
+    }
+
+    fn question(&self) -> (SiteId, bool) {
+        *self.questions.last().expect("it ends with its last question")
+    }
+}
+
+/// With no `site`, the refusal is its own site's.
+fn refused_at(site: Option<SiteId>, refusal: Refusal) -> State {
+    let cause = match site {
+        Some(site) => Cause::RefusedAt(site, refusal),
+        None => Cause::Refused(refusal),
+    };
+    State::Concluded(Conclusion::Failed(None, cause))
+}
