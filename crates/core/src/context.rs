@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub base_plan: Arc<Plan>,
     /// Its [`Plan::longest_usual_link`], which takes a look at every edge.
     pub longest_link: Duration,
+    /// The site's [`Placement::marked_writers`] under `plan`, rising, which takes a look at all that it holds.
+    pub marked_writers: Arc<[SiteId]>,
     /// The last change of placement that the site has learned of, and the step of it that it has adopted.
     pub change: Option<(Arc<Change>, Step)>,
     /// From the cluster file that this node was started with.
@@ -56,6 +58,11 @@ pub(crate) fn user_of(sender: Option<Sender>) -> u64 {
     sender.map_or(u64::MAX, |sender| sender.role.into())
 }
 
+/// A site that has yet to join, or has been removed, has none.
+fn marked_writers(plan: &Plan, site: SiteId) -> Arc<[SiteId]> {
+    plan.placement.has_site(site).then(|| plan.placement.marked_writers(site)).into_iter().flatten().collect()
+}
+
 impl Context {
     pub fn new(plan: Arc<Plan>, site: SiteId, tuning: Tuning, executor: Arc<dyn Executor>) -> Self {
         let memory = PerWorkload { read: Workload::Read, write: Workload::Write }.map(|it| {
@@ -64,6 +71,7 @@ impl Context {
         Self {
             base_plan: plan.clone(),
             longest_link: plan.longest_usual_link(),
+            marked_writers: marked_writers(&plan, site),
             configured: plan.clone(),
             conduct_in_file: Arc::new(Conduct::of(&plan)),
             plan,
@@ -91,8 +99,8 @@ impl Context {
             Some(spec) => Arc::new(self.configured.with_placement(Placement::new(spec.clone()), &self.configured)),
             None => self.configured.clone(),
         };
-        let longest_link = plan.longest_usual_link();
-        Arc::new(Self { base_plan: plan.clone(), longest_link, plan, change: None, ..self.clone() })
+        let (longest_link, marked_writers) = (plan.longest_usual_link(), marked_writers(&plan, self.site));
+        Arc::new(Self { base_plan: plan.clone(), longest_link, marked_writers, plan, change: None, ..self.clone() })
     }
 
     /// The context once the site has adopted `step`, which is of the change that it knows unless another is given.
@@ -117,6 +125,7 @@ impl Context {
         };
         let longest_link = base_plan.longest_usual_link();
         Arc::new(Self {
+            marked_writers: marked_writers(&plan, self.site),
             plan,
             base_plan,
             longest_link,

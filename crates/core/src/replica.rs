@@ -55,6 +55,7 @@ impl Replica {
             applied: state.applied,
             context: context.clone(),
             purges: 0,
+            last_ticks: Default::default(),
             store,
             readers,
             wanted_rows: Arc::default(),
@@ -158,6 +159,7 @@ impl Replica {
             self.state.reclaim_dropped(oldest_read, batch);
         }
         let view = Arc::new(View {
+            last_ticks: Default::default(),
             applied: self.state.applied,
             context: self.context.clone(),
             purges: self.view.readers.purges(),

@@ -126,6 +126,8 @@ struct Covering {
     offered: Option<(Cover, Assurance)>,
     offered_at: Moment,
     review_at: Moment,
+    /// While the log and the offer are as wanted. Nothing is reviewed until these change.
+    settled_on: Option<cover::Grounds>,
 }
 
 /// Both sides of [`assurances`], with one other site.
@@ -216,6 +218,7 @@ impl Contacts {
         self.sites.retain(|&site, _| context.placement().has_site(site));
         self.due.retain(|&site| context.placement().has_site(site));
         self.far.clear();
+        self.assurances.cover.settled_on = None;
         self.unasked.retain(|&site, _| context.placement().has_site(site));
         self.interest.retain(|fragment| context.holding(fragment).is_some());
         self.context = context;

@@ -81,6 +81,7 @@ impl Leader {
         self.contacts.note_received(writer, &items);
         let sent = is_dropping.then_some(packet.sent);
         self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent });
+        self.clocks.late.iter_mut().for_each(|late| late.note_packet(host.now, writer, &self.pending.frontier));
         self.scheduler.note_mark(writer);
     }
 

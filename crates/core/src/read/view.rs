@@ -1,7 +1,7 @@
 //! A node's committed state at one log entry.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use tidemark_base::{
@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
 use crate::rules::Read;
-use crate::site::{Frontier, limits};
+use crate::site::{Frontier, limits_by};
 use crate::{Retention, Sender, Store};
 
 /// A node's committed state at one log entry, with its store. Any thread may read from it.
@@ -33,6 +33,8 @@ pub struct View {
     pub(crate) requests_ended: u64,
     /// See [`Readers::purges`].
     pub(crate) purges: u64,
+    /// The last tick that each mark or fence lets a read see, rising. Every heartbeat and every ping asks for these.
+    pub(crate) last_ticks: OnceLock<Vec<Tick>>,
 }
 
 /// How far the reads at a node or a site see, for the writers that wait for it.
@@ -164,10 +166,23 @@ impl View {
     /// How far the reads on this view see. One that joins several sites' rows goes back
     /// to the copy that is furthest behind.
     pub(crate) fn sight(&self, now: Moment) -> Sight {
-        let last_tick = |at: Position| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() };
-        let ticks = limits(self.context.placement(), &self.frontier).into_iter().map(last_tick);
-        let own = Sight { through: self.frontier.own.marks.late, straggler: None };
-        ticks.fold(own, |sight, tick| self.narrow(now, sight, tick))
+        let ticks = self.last_ticks.get_or_init(|| {
+            let last_tick = |at: Position| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() };
+            let mut ticks = Vec::from_iter(self.limits().into_iter().map(last_tick));
+            ticks.sort_unstable();
+            ticks
+        });
+        let (stragglers, others) = ticks.split_at(ticks.partition_point(|&tick| self.is_straggling(now, tick)));
+        let through = others.first().copied().unwrap_or(Tick::MAX).min(self.frontier.own.marks.late);
+        Sight { through, straggler: stragglers.first().copied() }
+    }
+
+    fn limits(&self) -> Vec<Position> {
+        limits_by(self.context.placement(), &self.context.marked_writers, &self.frontier)
+    }
+
+    fn is_straggling(&self, now: Moment, tick: Tick) -> bool {
+        self.time.at(now).since(tick) > self.context.tuning.timeouts.wait_max
     }
 
     /// The same for the reads at every node of this site, given what the `others` last said.
@@ -199,7 +214,7 @@ impl View {
 
     /// Takes in a copy or a node that stands at `tick`.
     pub(crate) fn narrow(&self, now: Moment, sight: Sight, tick: Tick) -> Sight {
-        if self.time.at(now).since(tick) <= self.context.tuning.timeouts.wait_max {
+        if !self.is_straggling(now, tick) {
             Sight { through: sight.through.min(tick), ..sight }
         } else {
             Sight { straggler: Some(sight.straggler.map_or(tick, |it| it.min(tick))), ..sight }
@@ -209,7 +224,7 @@ impl View {
     /// Keeps every snapshot to which a copy could send back a read that stands at `at`.
     pub(crate) fn pin_limits(&self, at: Position) -> Vec<Pin> {
         let gaps = self.frontier.inboxes.iter().filter_map(|inbox| Some(inbox.gap?.0));
-        let below = limits(self.context.placement(), &self.frontier).into_iter().chain(gaps).filter(|&it| it < at);
+        let below = self.limits().into_iter().chain(gaps).filter(|&it| it < at);
         let snapshots: BTreeSet<_> = below.filter_map(|limit| self.retention.readable_at_or_before(limit)).collect();
         snapshots.into_iter().filter_map(|position| self.readers.pin(position)).collect()
     }

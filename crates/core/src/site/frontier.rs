@@ -499,6 +499,15 @@ impl Frontier {
         placement.homes_written_by(site).any(|home| self.schema.contains_key(&Fragment::home_marker(home)))
     }
 
+    /// The other sites of which [`Self::is_home`] holds. Most clusters have none, which takes one look-up to tell.
+    pub(super) fn other_homes(&self, placement: &Placement) -> Vec<SiteId> {
+        let [first, last] = [0, u16::MAX].map(|site| Fragment::home_marker(SiteId(site)));
+        if self.schema.range(first..=last).next().is_none() {
+            return Vec::new();
+        }
+        placement.sites().filter(|&site| site != self.site && self.is_home(placement, site)).collect()
+    }
+
     pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool) {
         Arc::make_mut(&mut self.deleted).retain(|&fragment, _| !is_gone(fragment));
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Placement, Position};
+use tidemark_base::{Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::{GarbageCollection, KeptCopy};
 use tidemark_wire::promises::PreparedRows;
 
@@ -115,12 +115,22 @@ fn stream_ends(frontier: &Frontier, within: Range<Position>) -> Vec<Position> {
 
 /// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.
 pub(crate) fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
-    let mut marked = placement.marked_writers(frontier.site());
-    marked.extend(placement.sites().filter(|&site| site != frontier.site() && frontier.is_home(placement, site)));
+    limits_by(placement, &Vec::from_iter(placement.marked_writers(frontier.site())), frontier)
+}
+
+/// The same, for a caller that has kept the site's [`Placement::marked_writers`].
+pub(crate) fn limits_by(placement: &Placement, marked: &[SiteId], frontier: &Frontier) -> Vec<Position> {
+    let homes = frontier.other_homes(placement);
+    let is_marked = |writer| marked.binary_search(&writer).is_ok() || homes.contains(&writer);
+    let mut limits = Vec::new();
+    for (writer, inbox) in frontier.inboxes.by_writer() {
+        limits.extend(inbox.promises.stops(is_marked(writer)));
+    }
     // A lazy writer that has never been heard from has no inbox, and stops every read.
-    let writers: BTreeSet<_> = frontier.inboxes.by_writer().map(|(writer, _)| writer).chain(marked.clone()).collect();
-    let of_others =
-        writers.into_iter().flat_map(|writer| frontier.inbox(writer).promises.stops(marked.contains(&writer)));
-    let of_catalog = frontier.changes.fences().map(|(.., start)| Position::end_of(start));
-    of_others.chain(frontier.own.prepared.as_ref().map(PreparedRows::readable_through)).chain(of_catalog).collect()
+    for &writer in marked.iter().chain(&homes).filter(|&&writer| !frontier.inboxes.has(writer)) {
+        limits.extend(frontier.inbox(writer).promises.stops(true));
+    }
+    limits.extend(frontier.own.prepared.as_ref().map(PreparedRows::readable_through));
+    limits.extend(frontier.changes.fences().map(|(.., start)| Position::end_of(start)));
+    limits
 }

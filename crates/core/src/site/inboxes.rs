@@ -244,6 +244,11 @@ impl Inboxes {
         self.used.get(&writer).map_or_else(|| &*UNUSED, |it| &it.0)
     }
 
+    /// Whether anything has come from `writer`.
+    pub fn has(&self, writer: SiteId) -> bool {
+        self.used.contains_key(&writer)
+    }
+
     pub fn get_mut(&mut self, writer: SiteId) -> &mut Inbox {
         Arc::make_mut(&mut self.used.entry(writer).or_default().0)
     }

@@ -41,7 +41,7 @@ pub(crate) use self::feed::{Strand, has_feed, next_table_with_feed, read_pages_b
 pub(crate) use self::feed_reader::{Charge, FeedRequest, UnstoredChanges, find_feed_end, read_feed};
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
-pub(crate) use self::history::limits;
+pub(crate) use self::history::{limits, limits_by};
 use self::installs::Installs;
 pub(crate) use self::keeping::choose_keeper;
 pub(crate) use self::outbox::Outbox;

@@ -5,16 +5,35 @@
 //!
 //! Format 11 has no cover in its log. A new leader there takes all to be covered but the late lane's tables, of which only their summaries are.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Format, Lane, LayoutId, Moment, Tick};
+use tidemark_base::{Format, Fragment, Lane, LayoutId, Moment, Position, Tick};
 use tidemark_wire::cover::{Assurance, Cover};
 use tidemark_wire::event::Event;
+use tidemark_wire::promises::LateFragment;
 
 use super::{Assurances, Contacts, Covering};
 use crate::context::Context;
 use crate::leader::pending::Pending;
 use crate::site::Frontier;
+
+/// All of a frontier that the wanted cover depends on.
+pub(super) struct Grounds {
+    late: Arc<BTreeMap<Fragment, LateFragment>>,
+    rest: (Position, Format, bool),
+}
+
+impl Grounds {
+    fn of(frontier: &Frontier) -> Self {
+        let rest = (frontier.choice.made, frontier.changes.course.format, frontier.has_late_lane());
+        Self { late: frontier.own.late.clone(), rest }
+    }
+
+    fn are_those_of(&self, frontier: &Frontier) -> bool {
+        Arc::ptr_eq(&self.late, &frontier.own.late) && self.rest == Self::of(frontier).rest
+    }
+}
 
 impl Covering {
     pub fn new(context: &Context, frontier: &Frontier) -> Self {
@@ -25,13 +44,14 @@ impl Covering {
             true => Cover { summaries: Default::default(), ..binding },
             false => binding,
         };
-        Self { binding, proposed: None, offered: None, offered_at: Moment(0), review_at: Moment(0) }
+        Self { binding, proposed: None, offered: None, offered_at: Moment(0), review_at: Moment(0), settled_on: None }
     }
 }
 
 impl Contacts {
     pub fn propose_cover(&mut self, cover: Cover) {
-        (self.assurances.cover.proposed, self.assurances.cover.review_at) = (Some(cover), Moment(0));
+        let covering = &mut self.assurances.cover;
+        (covering.proposed, covering.review_at, covering.settled_on) = (Some(cover), Moment(0), None);
     }
 
     pub fn cover(&self) -> &Cover {
@@ -43,7 +63,12 @@ impl Contacts {
     }
 
     pub fn review_cover(&mut self, now: Moment, stored: &Frontier, pending: &mut Pending) {
-        if now < self.assurances.cover.review_at {
+        let covering = &mut self.assurances.cover;
+        if now < covering.review_at {
+            return;
+        }
+        if covering.settled_on.as_ref().is_some_and(|grounds| grounds.are_those_of(&pending.frontier)) {
+            covering.review_at = now + self.context.tuning.timeouts.heartbeat / 2;
             return;
         }
         #[cfg(debug_assertions)]
@@ -75,6 +100,7 @@ impl Contacts {
             pending.record(Event::Cover(Arc::new(covering.binding.clone())));
         }
         let is_settled = covering.binding == wanted && stored.cover == pending.frontier.cover;
+        covering.settled_on = (is_settled && is_logged).then(|| Grounds::of(&pending.frontier));
         covering.review_at = now + self.context.tuning.timeouts.heartbeat / if is_settled { 2 } else { 16 };
     }
 

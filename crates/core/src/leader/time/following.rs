@@ -127,6 +127,14 @@ impl Following {
         }
     }
 
+    /// Takes in one site's mark, between two calls of [`Self::watch`].
+    pub fn note_mark(&mut self, now: Moment, site: SiteId, mark: impl FnOnce() -> Tick) {
+        let Some(followed) = self.sites.get_mut(&site) else { return };
+        if std::mem::replace(&mut followed.mark, mark()) < followed.mark {
+            followed.moved_at = now;
+        }
+    }
+
     /// Takes in each site's mark and pulse, and decides whom to leave behind or take back.
     pub fn watch(
         &mut self,

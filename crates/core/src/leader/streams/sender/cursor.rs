@@ -1,12 +1,13 @@
 //! Where one holder stands in this site's stream, and when it is due another packet.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::repair::Budget;
 use tidemark_base::{Fragment, Moment, Position, SiteId, Tick};
 use tidemark_wire::message::Progress;
-use tidemark_wire::promises::Marks;
+use tidemark_wire::promises::{LateFragment, Marks};
 use tidemark_wire::stream::{Packet, StreamNumber};
 
 use crate::Tuning;
@@ -32,6 +33,8 @@ pub(super) struct Cursor {
     needs_marks: bool,
     /// Whether it holds any of this site's late fragments.
     pub holds_late: bool,
+    /// Those fragments, as they were when that was worked out.
+    late: Option<Arc<BTreeMap<Fragment, LateFragment>>>,
     /// Whether it gets a packet with each early mark, needed or not, and so none in between.
     pub is_paced: bool,
     /// The last record that should not wait for the next mark.
@@ -74,6 +77,7 @@ impl Cursor {
             marks: Marks::default(),
             needs_marks: context.placement().marked_writers(holder).contains(&context.site),
             holds_late: false,
+            late: None,
             is_paced: false,
             urgent: StreamNumber(0),
             sent_at: Moment(0),
@@ -92,6 +96,7 @@ impl Cursor {
 
     pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId, outbox: &Outbox) {
         self.needs_marks = context.placement().marked_writers(holder).contains(&context.site);
+        self.late = None;
         if self.route.replan(context, now, holder) && self.reseed.is_none() {
             self.rewind(now, outbox);
         }
@@ -109,7 +114,9 @@ impl Cursor {
             self.pace.note_round_trip(now, round_trip + self.route.excess());
         }
         let (late, is_held) = (&state.frontier.own.late, |it: &Fragment| context.placement().receives(holder, *it));
-        self.holds_late = late.keys().any(is_held);
+        if !self.late.as_ref().is_some_and(|known| Arc::ptr_eq(known, late)) {
+            (self.holds_late, self.late) = (late.keys().any(is_held), Some(late.clone()));
+        }
         self.is_paced = context.has_many_sites() && !late.is_empty();
         if self.suit_route(now, state.frontier.has_late_lane()) && self.reseed.is_none() {
             self.rewind(now, &state.outbox);

@@ -26,6 +26,8 @@ pub(in crate::leader) struct LateClock {
     pub phases: Phases,
     pub writers: Following,
     upstream: BTreeSet<SiteId>,
+    /// Among many sites: when to look at all the writers again. Until then, only their packets move their marks.
+    review_at: Moment,
     /// No write may run before this tick. See [`Following::is_in_doubt`].
     pub floor: Tick,
     /// How long the summary mark should take to reach the furthest holder, and how much longer it does.
@@ -59,6 +61,7 @@ impl LateClock {
             phases: Phases::new(&context),
             writers,
             upstream,
+            review_at: now,
             floor: Tick::MAX,
             reach: context.plan.longest_link_from(site) + context.tuning.clocks.late_slack,
             mark_delay: Duration::ZERO,
@@ -97,11 +100,25 @@ impl LateClock {
         self.awaited.insert(tick + self.context.tuning.clocks.answer_margin);
     }
 
+    /// `frontier` has just taken in a packet from `writer`.
+    pub fn note_packet(&mut self, now: Moment, writer: SiteId, frontier: &Frontier) {
+        // It may take a site back, or vouch for one.
+        if self.writers.drag().is_some() {
+            self.review_at = now;
+        } else if now < self.review_at {
+            self.writers.note_mark(now, writer, || mark_of(&self.context, frontier, &self.upstream, writer));
+        }
+    }
+
     /// Looks at the other sites' marks.
     pub fn watch(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) {
         self.pace.watch(self.phases, self.phases.keeping_time(time));
-        let marks_of = |it| (mark_of(&self.context, frontier, &self.upstream, it), pulse_of(frontier, it));
-        self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, marks_of);
+        if now >= self.review_at || self.writers.is_in_doubt() {
+            let may_wait = self.context.has_many_sites();
+            self.review_at = if may_wait { now + self.context.tuning.timeouts.heartbeat * 4 / 5 } else { now };
+            let marks_of = |it| (mark_of(&self.context, frontier, &self.upstream, it), pulse_of(frontier, it));
+            self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, marks_of);
+        }
         let free = self.phases.keeping_time(time - self.writers.drag().unwrap_or_default());
         self.target = self.writers.lowest_mark().map_or(free, |mark| mark.min(free));
         self.is_held_back = self.target.min(frontier.own.marks.early) < free;
