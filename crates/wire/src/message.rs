@@ -156,6 +156,9 @@ pub struct Ping {
     /// From format 12: the sender has restarted, and `time` only goes on from where it stopped.
     #[n(31)]
     pub is_time_provisional: Option<bool>,
+    /// From format 12: the next ping may take this long. With `is_question`, the receiver need send none but the echoes.
+    #[n(35)]
+    pub next_within: Option<Duration>,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.

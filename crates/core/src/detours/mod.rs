@@ -61,6 +61,7 @@ struct Link {
     data_at: Moment,
     /// When it was last heard and when it last answered, as of the last review, and the long gaps between such times.
     times: Option<(Moment, Moment)>,
+    lull: Duration,
     gaps: Range<Duration>,
     round_trips: Range<Duration>,
     /// By how much the pings take longer than is usual and than the plan says of their way, if that is beyond doubt.
@@ -78,6 +79,7 @@ impl Default for Link {
             probed_at,
             data_at,
             times,
+            lull: Duration::ZERO,
             excess,
             gaps: Range::new(PROBATION),
             round_trips: Range::new(USUAL_AFTER),
@@ -90,10 +92,12 @@ impl Link {
     fn note_gaps(&mut self, now: Moment, touch: &Touch, usual_quiet: Duration) {
         // They are in the future while the other site has had no chance to answer.
         let times = Some((touch.heard_at, touch.answered_at)).filter(|_| touch.heard_at <= now);
+        let lull = touch.lull.max(std::mem::replace(&mut self.lull, touch.lull));
         let (Some((heard_at, answered_at)), Some(_)) = (std::mem::replace(&mut self.times, times), times) else {
             return;
         };
-        let (unheard, unanswered) = (touch.heard_at.since(heard_at), touch.answered_at.since(answered_at));
+        let (unheard, unanswered) =
+            (touch.heard_at.since(heard_at + lull), touch.answered_at.since(answered_at + 2 * lull));
         if unheard >= usual_quiet || unanswered >= 2 * usual_quiet {
             self.gaps.note(now, unheard.max(unanswered));
             self.lapses.spend(now, 1);
@@ -103,7 +107,7 @@ impl Link {
     /// For how long it must be quiet to seem down.
     fn quiet(&self, now: Moment, timeouts: &Timeouts) -> Duration {
         let noise = if self.lapses.left(now) == 0 { self.gaps.most() * 3 / 2 } else { Duration::ZERO };
-        noise.max(usual_quiet(timeouts) + 2 * self.excess).min(2 * timeouts.silence + self.excess.min(ROUND_TRIP_MAX))
+        noise.max(timeouts.usual_quiet() + 2 * self.excess).min(2 * timeouts.silence + self.excess.min(ROUND_TRIP_MAX))
     }
 
     /// Whether the line itself is bad, which no way through other sites would mend.
@@ -211,8 +215,8 @@ impl Detours {
         for touch in &mut touches {
             let link = self.links.entry(touch.site).or_default();
             // On a sound link a ping comes with every beat's data, and counting that data would only put off the search after a cut.
-            if link.data_at.since(touch.heard_at) > self.context.tuning.timeouts.heartbeat {
-                touch.heard_at = link.data_at;
+            if link.data_at.since(touch.heard_at + touch.lull) > self.context.tuning.timeouts.heartbeat {
+                touch.heard_at = link.data_at - touch.lull;
             }
             let direct = || self.context.plan.round_trip(self.node.site, touch.site);
             let planned =
@@ -220,7 +224,7 @@ impl Detours {
             let latest = measured(touch.site).inspect(|&it| link.round_trips.note(now, it)).unwrap_or_default();
             let usual = planned + link.round_trips.least().saturating_sub(direct());
             link.excess = if is_far_slower(latest, usual, Duration::ZERO) { latest - usual } else { Duration::ZERO };
-            link.note_gaps(now, touch, usual_quiet(&self.context.tuning.timeouts));
+            link.note_gaps(now, touch, self.context.tuning.timeouts.usual_quiet());
         }
         let changed =
             touches.iter().filter(|touch| self.review(now, format, touch, outputs)).map(|touch| touch.site).collect();
@@ -304,7 +308,7 @@ impl Detours {
                 || last_echo.since(first_echo.max(since)) >= PROBATION
         });
         if let Some((way, _)) =
-            link.detour.as_ref().filter(|_| now.since(link.probed_at) >= usual_quiet(&self.context.tuning.timeouts))
+            link.detour.as_ref().filter(|_| now.since(link.probed_at) >= self.context.tuning.timeouts.usual_quiet())
         {
             link.probed_at = now;
             // An introduction is ten times the size of the rest, and a connection needs none.
@@ -340,11 +344,6 @@ impl Detours {
     fn detour_to(&self, node: NodeId) -> Option<&Way> {
         self.links.get(&node.site)?.detour.as_ref().map(|(way, _)| way).filter(|way| way.last() == Some(&node))
     }
-}
-
-/// A little longer than any site waits between two pings.
-fn usual_quiet(timeouts: &Timeouts) -> Duration {
-    timeouts.heartbeat * 5 / 2
 }
 
 fn send(way: Way, cargo: Cargo) -> Output {

@@ -8,6 +8,7 @@ mod interest;
 mod pings;
 mod proof;
 mod questions;
+mod rhythm;
 mod silence;
 mod time_lead;
 
@@ -22,6 +23,7 @@ use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::StreamKey;
 
 use self::clock_offset::ClockOffset;
+use self::rhythm::Rhythm;
 use self::time_lead::TimeLead;
 use super::contacts::interest::Interest;
 use crate::Term;
@@ -40,6 +42,9 @@ pub(super) struct Contacts {
     far: Vec<SiteId>,
     /// Those to which a [question](questions) must go, and when it may.
     unasked: BTreeMap<SiteId, Moment>,
+    /// Whether any two may keep a [`rhythm`], and when the next call may be due.
+    has_rhythm: bool,
+    calls_at: Moment,
     interest: Interest,
     assurances: Assurances,
     /// When this node last woke from a pause.
@@ -94,6 +99,7 @@ struct Contact {
     assurances: Exchanged,
     questions: Questions,
     relay_keys: RelayKeys,
+    rhythm: Rhythm,
 }
 
 /// See [`super::streams::provenance`].
@@ -179,12 +185,14 @@ pub(crate) struct Touch {
     /// When its last ping came, and the last with a new echo. Neither is before it could first have answered.
     pub heard_at: Moment,
     pub answered_at: Moment,
+    /// How much longer than usual it has said that its next ping may take.
+    pub lull: Duration,
 }
 
 impl Touch {
     /// Whether no ping has come for `span`. Echoes get twice as long, since two pings in a row may echo the same one of ours.
     pub fn is_quiet(&self, now: Moment, span: Duration) -> bool {
-        now.since(self.heard_at) >= span || now.since(self.answered_at) >= 2 * span
+        now.since(self.heard_at) >= span + self.lull || now.since(self.answered_at) >= 2 * (span + self.lull)
     }
 }
 
@@ -199,8 +207,20 @@ impl Contacts {
             last_written: BTreeMap::new(),
         };
         let neighbours = context.plan.neighbours(context.site);
-        let (sites, due, far, unasked, interest, woke_at) = Default::default();
-        let mut contacts = Self { context, term, sites, due, far, unasked, interest, assurances: given, woke_at };
+        let (sites, due, far, unasked, interest, woke_at, has_rhythm) = Default::default();
+        let mut contacts = Self {
+            context,
+            term,
+            sites,
+            due,
+            far,
+            unasked,
+            has_rhythm,
+            calls_at: Moment::MAX,
+            interest,
+            assurances: given,
+            woke_at,
+        };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);
@@ -230,6 +250,7 @@ impl Contacts {
             self.contact(site).needed_until = Moment::MAX;
         }
         self.find_eager();
+        Vec::from_iter(self.sites.keys().copied()).into_iter().for_each(|site| self.find_rhythm(site));
     }
 
     fn find_eager(&mut self) {
@@ -254,6 +275,10 @@ impl Contacts {
     }
 
     /// As [`Self::need`], at the slower pace of a neighbour with which there is no business but the stream.
+    pub fn keep_in_touch(&mut self, now: Moment, site: SiteId) {
+        self.watch(now, site);
+    }
+
     fn watch(&mut self, now: Moment, site: SiteId) -> &mut Contact {
         self.watch_until(now, site, now + 2 * self.context.tuning.timeouts.wait_max)
     }
@@ -350,10 +375,10 @@ impl Contacts {
             .map(|(&site, _)| site)
     }
 
-    /// When each site that is needed last answered.
+    /// Since when each site that is needed has owed an answer.
     pub fn answers(&self, now: Moment) -> impl Iterator<Item = (SiteId, Moment)> {
         let needed = self.sites.iter().filter(move |(_, contact)| now < contact.needed_until);
-        needed.map(|(&site, contact)| (site, contact.answered_at))
+        needed.map(|(&site, contact)| (site, contact.answered_at + contact.rhythm.lull))
     }
 
     pub fn touches(&self, now: Moment) -> Vec<Touch> {
@@ -363,6 +388,7 @@ impl Contacts {
             is_needed: now < contact.needed_until,
             heard_at: contact.heard.as_ref().map_or(contact.answered_at, |heard| heard.at.max(contact.answered_at)),
             answered_at: contact.answered_at,
+            lull: contact.rhythm.lull,
         };
         self.sites.iter().filter(|(_, contact)| contact.is_active(now)).map(touch).collect()
     }
@@ -415,8 +441,9 @@ impl Contacts {
     pub fn host(&self, now: Moment, site: SiteId) -> Option<tidemark_wire::forwarding::Host> {
         let heard = self.sites.get(&site)?.heard.as_ref()?;
         let host = tidemark_wire::forwarding::Host { stamp: heard.sent, node: heard.leader, term: heard.term };
-        (now.since(heard.at) < 4 * self.context.tuning.timeouts.heartbeat && self.was_reachable_at(now, site))
-            .then_some(host)
+        (now.since(heard.at + self.lull(site)) < 4 * self.context.tuning.timeouts.heartbeat
+            && self.was_reachable_at(now, site))
+        .then_some(host)
     }
 
     pub fn relay_keys(&self, site: SiteId) -> RelayKeys {
@@ -460,7 +487,7 @@ impl Contacts {
     /// Where a message for the leader of `site` should go: to all its nodes, unless one has lately been heard to lead.
     pub fn addresses(&self, now: Moment, site: SiteId) -> impl Iterator<Item = NodeId> {
         let heard = self.sites.get(&site).and_then(|contact| contact.heard.as_ref());
-        let quiet_max = 4 * self.context.tuning.timeouts.heartbeat + self.slack(site) / 4;
+        let quiet_max = 4 * self.context.tuning.timeouts.heartbeat + self.slack(site) / 4 + self.lull(site);
         let current = heard.filter(|heard| now.since(heard.at) < quiet_max);
         self.context.placement().nodes(site).filter(move |&node| current.is_none_or(|heard| heard.leader == node))
     }

@@ -23,6 +23,11 @@ pub struct Timeouts {
 }
 
 impl Timeouts {
+    /// A little longer than any site waits between two pings, unless it has said that it will.
+    pub fn usual_quiet(&self) -> Duration {
+        self.heartbeat * 5 / 2
+    }
+
     /// How long a holder goes by a writer's assurance, from when it sent the ping that this answers.
     pub fn assurance(&self) -> Duration {
         self.wait_max / 2

@@ -2,7 +2,7 @@
 //! the other's stream has got here.
 //!
 //! A ping goes with a packet if it can, so that the peer is woken once for both. Otherwise one goes at every other beat, and sooner only
-//! if something waits for it. Between beats, no other contact is looked at.
+//! if something waits for it. Between beats, no other contact is looked at. Among many sites, most pairs keep a slower [rhythm](super::rhythm).
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
 use tidemark_wire::stream::{Item, StreamKey};
 
+use super::rhythm::Part;
 use super::{Contact, Contacts, Heard};
 use crate::context::Context;
 use crate::leader::Host;
@@ -53,11 +54,16 @@ impl Contacts {
         contact.gap = contact.gap.max(sent);
     }
 
-    /// A packet is going to `site`'s leader in this poll.
-    pub fn note_packet(&mut self, now: Moment, site: SiteId) {
+    /// A packet is going to `site`'s leader in this poll. Another like it will follow after `next_in`, if that is known.
+    pub fn note_packet(&mut self, now: Moment, site: SiteId, next_in: Option<Duration>) {
         let Some(contact) = self.sites.get_mut(&site).filter(|contact| contact.is_active(now)) else { return };
         contact.packets_sent_at = [contact.packets_sent_at[1], now];
-        if now.since(contact.pinged_at) >= self.context.tuning.timeouts.heartbeat * 4 / 5 {
+        let heartbeat = self.context.tuning.timeouts.heartbeat;
+        let is_due = match contact.rhythm.is_kept {
+            true => contact.rhythm.call_at.is_some_and(|at| at < now + next_in.unwrap_or(heartbeat / 5)),
+            false => now.since(contact.pinged_at) >= heartbeat * 4 / 5,
+        };
+        if is_due {
             self.due.insert(site);
         }
     }
@@ -95,9 +101,12 @@ impl Contacts {
     pub fn hear<'a>(&mut self, now: Moment, time: NetworkTime, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
         let assured_for = self.context.tuning.timeouts.assurance();
-        let usual_gap = self.context.tuning.timeouts.heartbeat * 5 / 2;
         let was_lost = self.is_lost(now, from.site);
+        if self.leader(from.site).is_none() {
+            self.find_rhythm(from.site);
+        }
         let contact = self.sites.entry(from.site).or_default();
+        let usual_gap = self.context.tuning.timeouts.usual_quiet() + contact.rhythm.lull;
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now);
         if reply.is_some_and(|reply| contact.has_gone_back(ping, reply, silence)) {
             (contact.heard, contact.gap, contact.relayed, contact.taken) = Default::default();
@@ -125,9 +134,12 @@ impl Contacts {
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
+        let has_new_echo = reply.is_some_and(|reply| reply.echo.0 > contact.echo);
+        // The gap that this ping ends is judged by what the last one promised.
+        reply.inspect(|reply| self.note_line(now, from.site, reply.echo, was_lost));
+        self.sites.entry(from.site).or_default().rhythm.hear(now, ping, has_new_echo, &self.context.tuning.timeouts);
         let reply = reply?;
         let (echo, held) = reply.echo;
-        self.note_line(now, from.site, reply.echo, was_lost);
         self.note_proof(now, from.site, reply.echo, reply.doubt);
         self.note_answered(now, from.site, ping, reply);
         let planned = self.context.plan.round_trip(self.context.site, from.site);
@@ -135,10 +147,11 @@ impl Contacts {
         if let Some(assurance) = &ping.assurance {
             contact.assurances.received = Some((assurance.clone(), echo + assured_for - reply.doubt));
         }
-        if echo > contact.echo {
+        if has_new_echo {
             (contact.echo, contact.answered_at) = (echo, now);
             let round_trip = now.since(echo).saturating_sub(held);
             contact.round_trip = Some(round_trip);
+            contact.rhythm.note_proof(round_trip + reply.doubt);
             contact.clock_offset.note(now, round_trip, time.wall(now), ping.wall);
             contact.time_lead.note(time.at(echo), planned.min(round_trip) / 2, ping.time - held);
         }
@@ -162,9 +175,11 @@ impl Contacts {
         let is_due = |it: &Contact| now.since(it.pinged_at) >= it.ping_interval(now, &self.context.tuning);
         self.due.extend(self.far.iter().filter(|site| is_due(&self.sites[site])));
         self.due.extend(self.unasked.iter().filter(|(_, due)| now >= **due).map(|(&site, _)| site));
+        self.find_calls(now);
         if self.due.is_empty() && !is_beat {
             return;
         }
+        self.has_rhythm = self.context.is_sparing(pending);
         let sight = host.replica.view.sight_of_site(now, host.members_sight);
         let visible_through = |site| host.replica.view.frontier.inbox(site).promises.marks.late.min(sight.through);
         if is_beat {
@@ -175,7 +190,8 @@ impl Contacts {
             contact.pinged_at = now;
             contact.awaited.retain(|&tick| tick > visible_through(site));
             let assurance = self.assure(now, site);
-            let is_question = self.take_question(now, site);
+            let part = self.keep_rhythm(now, site);
+            let is_question = self.take_question(now, site) || matches!(part, Some(Part::Calls(_)));
             let relay_key = self.relay_key_for(site);
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
@@ -202,14 +218,16 @@ impl Contacts {
                 schema: state.frontier.changes.adopted,
                 schema_in_force: stored.changes.in_force_at(stored.present()),
                 assurance,
-                is_hurried: contact.is_busy(now),
+                is_hurried: part.is_none() && contact.is_busy(now),
                 answered_through: Some(self.own_answered_through(pending)),
                 is_question,
                 relay_key,
                 is_time_provisional: host.time.is_provisional().then_some(true),
+                next_within: part.map(Part::period),
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.
-            let current = contact.heard.as_ref().filter(|it| now.since(it.at) < 3 * heartbeat + contact.slack() / 4);
+            let quiet_max = 3 * heartbeat + contact.slack() / 4 + contact.rhythm.lull;
+            let current = contact.heard.as_ref().filter(|it| now.since(it.at) < quiet_max);
             let nodes =
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
             host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(Box::new(ping.clone())))));
@@ -228,15 +246,19 @@ impl Contacts {
         self.far.clear();
         for (&site, contact) in self.sites.iter_mut().filter(|(_, contact)| contact.is_active(now)) {
             contact.recent_writes *= FADING;
+            let has_news = contact.awaited.front().is_some_and(|&tick| tick <= visible_through(site));
+            let may_keep_rhythm = self.has_rhythm && contact.rhythm.is_kept;
+            if may_keep_rhythm && contact.part_in_rhythm(now, &self.context.tuning.timeouts).is_some() {
+                self.due.extend(has_news.then_some(site));
+                continue;
+            }
             let interval = contact.ping_interval(now, &self.context.tuning);
             // After two such recent packets, the next will probably take a ping along in time.
             let is_streaming = interval == heartbeat && now.since(contact.packets_sent_at[0]) < heartbeat;
             let wait = if is_streaming { Duration::ZERO } else { heartbeat * 9 / 10 };
             if interval < heartbeat {
                 self.far.push(site);
-            } else if now.since(contact.pinged_at) + wait >= interval
-                || contact.awaited.front().is_some_and(|&tick| tick <= visible_through(site))
-            {
+            } else if now.since(contact.pinged_at) + wait >= interval || has_news {
                 self.due.insert(site);
             }
         }
@@ -266,7 +288,12 @@ impl Contact {
     }
 
     fn is_busy(&self, now: Moment) -> bool {
-        now < self.busy_until || self.recent_writes * (1.0 - FADING) >= HURRIED_FROM
+        now < self.busy_until || self.writes_per_beat() >= HURRIED_FROM
+    }
+
+    /// Of those that need it as an eager peer.
+    pub(super) fn writes_per_beat(&self) -> f32 {
+        self.recent_writes * (1.0 - FADING)
     }
 
     /// The answer to its latest ping.

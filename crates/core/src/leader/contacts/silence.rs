@@ -32,7 +32,8 @@ impl Contacts {
             return false;
         };
         let benefit = BENEFIT_OF_DOUBT.saturating_sub(self.context.plan.round_trip(self.context.site, site) / 2);
-        let may_be_late = |heard: &Heard| (silence / 2..silence + benefit).contains(&now.since(heard.at));
+        let may_be_late =
+            |heard: &Heard| (silence / 2..silence + benefit).contains(&now.since(heard.at + contact.rhythm.lull));
         // The last ping may have echoed nothing new.
         !contact.heard.as_ref().is_some_and(may_be_late) || contact.is_silent(now, silence + 2 * benefit)
     }
@@ -81,6 +82,6 @@ impl Contact {
     }
 
     fn has_not_answered_for(&self, now: Moment, span: Duration) -> bool {
-        now < self.needed_until && now.since(self.answered_at) >= span
+        now < self.needed_until && now.since(self.answered_at) >= span + self.rhythm.lull
     }
 }

@@ -8,6 +8,7 @@ use tidemark_wire::stream::Notice;
 use tidemark_wire::witness::Witnessing;
 
 use crate::context::Context;
+use crate::leader::contacts::Contacts;
 use crate::leader::intents::Witnessed;
 use crate::leader::{Host, Leader};
 
@@ -22,7 +23,8 @@ impl Leader {
         let panel = self.pending.frontier.own.panel.clone();
         let is_wanted = context.plan.settings.outages == OutagePolicy::Carry && self.clocks.alternating.is_some();
         let present = panel.iter().flat_map(|panel| &panel.witnesses).filter(|&&it| context.placement().has_site(it));
-        present.clone().for_each(|&witness| self.contacts.need(now, witness));
+        let watch = if context.has_many_sites() { Contacts::keep_in_touch } else { Contacts::need };
+        present.clone().for_each(|&witness| watch(&mut self.contacts, now, witness));
         let number = context.placement().spec().number;
         let is_as_wanted = panel.as_ref().map_or(!is_wanted, |panel| is_wanted && panel.placement == number);
         let (claim, since) = &mut self.outages.dismissal;

@@ -132,10 +132,11 @@ impl Route {
         self.relayed = self.relayed.max(sent);
     }
 
-    /// Returns whether the stream has just left the relays, so that what they were carrying must go again.
-    pub fn review(&mut self, now: Moment, direct_round_trip: Duration) -> bool {
+    /// Returns whether the stream has just left the relays, so that what they were carrying must go again. The holder's
+    /// reports may be further apart than usual, by `report_lull`.
+    pub fn review(&mut self, now: Moment, direct_round_trip: Duration, report_lull: Duration) -> bool {
         // What the direct link has gained too is one end's own line, which no way avoids.
-        let allowance = self.allowance + self.lull() + direct_round_trip.saturating_sub(self.round_trip);
+        let allowance = self.allowance + self.lull() + report_lull + direct_round_trip.saturating_sub(self.round_trip);
         if self.relay.is_some() && now.since(self.relayed) > allowance {
             let has_left = self.late_at.replace(now).is_none();
             if has_left {

@@ -25,6 +25,7 @@ use crate::context::Context;
 use crate::leader::Host;
 use crate::leader::contacts::Contacts;
 use crate::leader::time::clocks::Clocks;
+use crate::leader::time::lanes::phases::Phases;
 use crate::remains::advice_on_lost_disks;
 use crate::site::{Outbox, SiteState, starts_joining};
 use crate::{DiskError, LogIndex, Output, StreamStatus, Term};
@@ -250,7 +251,7 @@ impl Sender {
             if cursor.route.allow_relays(now, self.context.notary.is_none() || can_tag()) && cursor.reseed.is_none() {
                 cursor.rewind(now, &state.outbox);
             }
-            if is_beat && cursor.review(&self.context, now, (holder, contacts.round_trip(holder)), state) {
+            if is_beat && cursor.review(&self.context, now, holder, contacts, state) {
                 self.due.insert(holder);
                 continue;
             }
@@ -289,14 +290,16 @@ impl Sender {
         }
         for ((sent, hop, has_room), holders) in groups {
             let Some(leader) = contacts.leader(hop) else { continue };
+            let last_early_mark = self.cursors[&holders[0]].early_mark();
             let Some(mut packet) = self.fill(host, sent, &holders, has_room)? else { continue };
             tag(&mut packet, hop, &self.context, contacts);
             if has_room && packet.through < state.outbox.last {
                 has_more = true;
                 self.due.extend(holders);
             }
+            let begins_phase = packet.marks.early > last_early_mark;
+            contacts.note_packet(now, hop, begins_phase.then(|| Phases::new(&self.context).length()));
             host.outputs.push(Output::send(leader, Body::Packet(packet)));
-            contacts.note_packet(now, hop);
         }
         for (relay, destinations) in tests {
             let mut test = self.empty_packet(host, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });

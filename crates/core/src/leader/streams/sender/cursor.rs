@@ -12,6 +12,7 @@ use tidemark_wire::stream::{Packet, StreamNumber};
 
 use crate::Tuning;
 use crate::context::Context;
+use crate::leader::contacts::Contacts;
 use crate::leader::streams::pace::Pace;
 use crate::leader::streams::reseed::Reseed;
 use crate::leader::streams::route::{Haste, Route};
@@ -102,14 +103,16 @@ impl Cursor {
         }
     }
 
-    /// At each beat, with the holder's measured round trip. Returns whether the stream has taken another way.
+    /// At each beat. Returns whether the stream has taken another way.
     pub fn review(
         &mut self,
         context: &Context,
         now: Moment,
-        (holder, round_trip): (SiteId, Option<Duration>),
+        holder: SiteId,
+        contacts: &Contacts,
         state: &SiteState,
     ) -> bool {
+        let round_trip = contacts.round_trip(holder);
         if let Some(round_trip) = round_trip {
             self.pace.note_round_trip(now, round_trip + self.route.excess());
         }
@@ -122,7 +125,8 @@ impl Cursor {
             self.rewind(now, &state.outbox);
             return true;
         }
-        let has_left_relays = self.route.review(now, round_trip.unwrap_or_default()) && self.reseed.is_none();
+        let has_left_relays =
+            self.route.review(now, round_trip.unwrap_or_default(), contacts.lull(holder)) && self.reseed.is_none();
         if has_left_relays {
             tracing::info!(holder = context.name(holder), "the relays are late; sending direct");
             if self.presumes_loss(now) {
@@ -185,6 +189,11 @@ impl Cursor {
             || (has_early_mark || self.marks.late < last_step) && self.marks.late < self.wants_marks_through
             || has_early_mark && (self.needs_marks || has_records || self.is_paced)
             || has_late_mark && self.holds_late
+    }
+
+    /// The last that it has been sent.
+    pub fn early_mark(&self) -> Tick {
+        self.marks.early
     }
 
     /// Whether it is time for a packet, even an empty one, so that the holder can tell if any was lost.
