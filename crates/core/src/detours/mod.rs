@@ -189,7 +189,7 @@ impl Detours {
         Some((sender, body?))
     }
 
-    /// The leader calls this often, with what pings say of the sites that it is in touch with. Returns those to which
+    /// The leader calls this often, with what pings say of the sites that it is in touch with, by their ids. Returns those to which
     /// the way has changed, so that what was under way must go again.
     pub fn lead(
         &mut self,
@@ -208,7 +208,7 @@ impl Detours {
         self.review_at = now + self.context.tuning.timeouts.heartbeat / 5;
         let mut touches = touches();
         for (site, link) in &mut self.links {
-            if touches.iter().all(|touch| touch.site != *site) {
+            if touches.binary_search_by_key(site, |touch| touch.site).is_err() {
                 (link.detour, link.times) = (None, None);
             }
         }
@@ -229,6 +229,15 @@ impl Detours {
         let changed =
             touches.iter().filter(|touch| self.review(now, format, touch, outputs)).map(|touch| touch.site).collect();
         self.probe(now, &touches, outputs);
+        if self.context.has_many_sites()
+            && self.links.values().all(|link| link.detour.is_none() && link.offer.is_none())
+        {
+            // No link can seem down before then.
+            let Timeouts { heartbeat, .. } = self.context.tuning.timeouts;
+            let quiet_at = |it: &Touch| it.answered_at + it.lull + self.context.tuning.timeouts.usual_quiet();
+            self.review_at =
+                touches.iter().map(quiet_at).fold(now + heartbeat * 4 / 5, Moment::min).max(self.review_at);
+        }
         changed
     }
 
@@ -271,6 +280,9 @@ impl Detours {
     fn note_arrival(&mut self, (now, until): (Moment, Moment), site: SiteId, way: Way, is_echo: bool) {
         let (link, timeouts) = (self.links.entry(site).or_default(), &self.context.tuning.timeouts);
         if way.len() > 2 {
+            if link.detour.is_none() {
+                self.review_at = self.review_at.min(now + timeouts.heartbeat / 5);
+            }
             let cost = (!is_echo, round_trip(&self.context, &way));
             if link.offer.as_ref().is_none_or(|offer| cost <= offer.cost || now >= offer.until) {
                 link.offer = Some(Offer { way, at: now, until, cost });
