@@ -235,6 +235,7 @@ impl Sender {
     pub fn send(&mut self, host: &mut Host, contacts: &mut Contacts, is_beat: bool) -> Result<bool, DiskError> {
         let (now, state, tuning) = (host.now, &host.replica.state, &self.context.tuning);
         let own = &state.frontier.own;
+        let is_home = is_beat && state.frontier.is_home(self.context.placement(), self.context.site);
         let mut has_more = false;
         // By where they stand, the next hop, and whether there is room for records.
         let mut groups: BTreeMap<(StreamNumber, SiteId, bool), Vec<SiteId>> = BTreeMap::new();
@@ -251,7 +252,7 @@ impl Sender {
             if cursor.route.allow_relays(now, self.context.notary.is_none() || can_tag()) && cursor.reseed.is_none() {
                 cursor.rewind(now, &state.outbox);
             }
-            if is_beat && cursor.review(&self.context, now, holder, contacts, state) {
+            if is_beat && cursor.review(&self.context, now, (holder, is_home), contacts, state) {
                 self.due.insert(holder);
                 continue;
             }

@@ -38,6 +38,10 @@ pub(super) struct Cursor {
     late: Option<Arc<BTreeMap<Fragment, LateFragment>>>,
     /// Whether it gets a packet with each early mark, needed or not, and so none in between.
     pub is_paced: bool,
+    /// Whether it holds any rows that this site writes.
+    holds_rows: bool,
+    /// Whether it has no use for this site's marks, and has confirmed all that was for it. It then gets a packet only now and then.
+    is_bystander: bool,
     /// The last record that should not wait for the next mark.
     pub urgent: StreamNumber,
     sent_at: Moment,
@@ -80,6 +84,8 @@ impl Cursor {
             holds_late: false,
             late: None,
             is_paced: false,
+            holds_rows: context.placement().audience(context.site).contains(&holder),
+            is_bystander: false,
             urgent: StreamNumber(0),
             sent_at: Moment(0),
             rewound_at: now,
@@ -97,18 +103,19 @@ impl Cursor {
 
     pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId, outbox: &Outbox) {
         self.needs_marks = context.placement().marked_writers(holder).contains(&context.site);
+        (self.holds_rows, self.is_bystander) = (context.placement().audience(context.site).contains(&holder), false);
         self.late = None;
         if self.route.replan(context, now, holder) && self.reseed.is_none() {
             self.rewind(now, outbox);
         }
     }
 
-    /// At each beat. Returns whether the stream has taken another way.
+    /// At each beat. Every site holds some rows of one that `is_home`. Returns whether the stream has taken another way.
     pub fn review(
         &mut self,
         context: &Context,
         now: Moment,
-        holder: SiteId,
+        (holder, is_home): (SiteId, bool),
         contacts: &Contacts,
         state: &SiteState,
     ) -> bool {
@@ -121,6 +128,11 @@ impl Cursor {
             (self.holds_late, self.late) = (late.keys().any(is_held), Some(late.clone()));
         }
         self.is_paced = context.has_many_sites() && !late.is_empty();
+        self.is_bystander = !self.holds_rows
+            && context.is_sparing(&state.frontier)
+            && state.frontier.own.panel.as_ref().is_none_or(|panel| !panel.witnesses.contains(&holder))
+            && state.outbox.holders.get(&holder).is_none_or(|it| it.addressed <= self.confirmed)
+            && !is_home;
         if self.suit_route(now, state.frontier.has_late_lane()) && self.reseed.is_none() {
             self.rewind(now, &state.outbox);
             return true;
@@ -187,7 +199,7 @@ impl Cursor {
         let has_late_mark = self.marks.late < last_step || marks.summary > self.marks.summary.max(marks.late);
         self.urgent > self.sent
             || (has_early_mark || self.marks.late < last_step) && self.marks.late < self.wants_marks_through
-            || has_early_mark && (self.needs_marks || has_records || self.is_paced)
+            || has_early_mark && (self.needs_marks || has_records || self.is_paced && !self.is_bystander)
             || has_late_mark && self.holds_late
     }
 
@@ -198,7 +210,8 @@ impl Cursor {
 
     /// Whether it is time for a packet, even an empty one, so that the holder can tell if any was lost.
     pub fn is_quiet(&self, now: Moment, tuning: &Tuning) -> bool {
-        now.since(self.sent_at) >= tuning.timeouts.heartbeat * 11 / 10 + self.route.lull()
+        let usual = tuning.timeouts.heartbeat * 11 / 10 + self.route.lull();
+        now.since(self.sent_at) >= if self.is_bystander { tuning.timeouts.wait_max } else { usual }
     }
 
     /// Returns what `packet`, with its `bytes` of records, follows on from.
@@ -222,6 +235,7 @@ impl Cursor {
     pub fn rewind(&mut self, now: Moment, outbox: &Outbox) {
         (self.sent, self.after, self.urgent) = (self.accepted, self.accepted, outbox.last);
         (self.marks, self.rewound_at, self.in_flight_bytes) = (Marks::default(), now, 0);
+        self.is_bystander = false;
         self.in_flight.clear();
         self.pace.note_loss();
     }
