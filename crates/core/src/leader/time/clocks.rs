@@ -116,7 +116,7 @@ impl Clocks {
             let of_log = pending.uncommitted_for(now);
             self.mark_delay.measure(now, &self.context.tuning, of_log, || contacts.own_link_delay(now));
             if self.context.has_many_sites() {
-                self.mark_delay.round_down(late.phases.length() / late.phases.step_count() as u32);
+                self.mark_delay.round_down(late.phases.step());
             }
             late.mark_delay = self.mark_delay.current();
             late.watch(now, time, &pending.frontier, contacts);

@@ -105,6 +105,10 @@ impl Phases {
         Tick(tick.0.saturating_sub(offset).div_ceil(GRAIN).saturating_mul(GRAIN).saturating_add(offset))
     }
 
+    pub fn step(self) -> Duration {
+        Duration::from_micros(self.step)
+    }
+
     pub fn step_count(self) -> u64 {
         self.length / self.step
     }
