@@ -64,10 +64,18 @@ impl Clocks {
         time.ahead_by(self.lead.current())
     }
 
+    /// The same for an alternating early clock, which moves together with the late one.
+    pub fn time_of_stops(&self, time: Tick) -> Tick {
+        self.late.as_ref().map_or(time, |late| late.step_time(time)) + self.lead.current()
+    }
+
     /// When the early clock should next move if nothing else happens.
     pub fn early_wake_at(&self, now: Moment, time: NetworkTime) -> Moment {
         match &self.alternating {
-            Some(clock) => clock.wake_at(now, self.early_time(time)),
+            Some(clock) => {
+                let delay = self.late.as_ref().map(LateClock::step_delay).unwrap_or_default();
+                clock.wake_at(now, time.ahead_by(self.lead.current().saturating_sub(delay)))
+            }
             None => self.early.wake_at(now, self.early_time(time), &self.tides.timetable),
         }
     }
@@ -119,6 +127,7 @@ impl Clocks {
                 self.mark_delay.round_down(late.phases.step());
             }
             late.mark_delay = self.mark_delay.current();
+            late.allow_for(self.lead.room(late.mark_delay));
             late.watch(now, time, &pending.frontier, contacts);
         }
         self.lead.follow(now, self.alternating.is_some().then(|| self.mark_delay.current()));

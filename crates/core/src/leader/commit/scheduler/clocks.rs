@@ -39,7 +39,7 @@ impl Scheduler {
 
     /// Moves an alternating early clock to its next stop, if it should move, and says whether it did.
     pub fn advance_alternating(&mut self, env: &mut Environment) -> bool {
-        let (time, clock) = (env.time + env.clocks.lead.current(), env.pending.frontier.clock(Lane::Early));
+        let (time, clock) = (env.clocks.time_of_stops(env.time), env.pending.frontier.clock(Lane::Early));
         let next = env.clocks.alternating.as_mut().and_then(|it| it.next_stop(time, clock, &self.early.turns));
         let Some(stop) = next.filter(|&stop| self.lets_clock_move(env.now, &env.pending.frontier, stop, clock)) else {
             return false;

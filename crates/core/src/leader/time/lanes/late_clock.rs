@@ -14,6 +14,7 @@ use tidemark_wire::promises::FenceKind;
 
 use super::pace::Pace;
 use super::phases::{Order, Phases};
+use super::stagger::Stagger;
 use super::turns::Turns;
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
@@ -41,6 +42,7 @@ pub(in crate::leader) struct LateClock {
     /// The stop at which it is waiting for transactions to have their turn, and since when.
     standing: Option<(Tick, Moment)>,
     pace: Pace,
+    stagger: Stagger,
 }
 
 impl LateClock {
@@ -70,6 +72,7 @@ impl LateClock {
             awaited: BTreeSet::new(),
             standing: None,
             pace: Pace::new(placement.audience(site).len()),
+            stagger: Stagger::new(placement.index(site)),
             context,
         }
     }
@@ -98,6 +101,21 @@ impl LateClock {
     /// An early transaction has committed at `tick`, and its answer waits for the present.
     pub fn note_early_commit(&mut self, tick: Tick) {
         self.awaited.insert(tick + self.context.tuning.clocks.answer_margin);
+    }
+
+    /// Its steps may be up to `room` late.
+    pub fn allow_for(&mut self, room: Duration) {
+        self.stagger.fit(room, self.phases.length());
+    }
+
+    /// How long after its time the next step is taken, unless a transaction takes it sooner.
+    pub fn step_delay(&self) -> Duration {
+        self.stagger.wait(self.pace.stride(self.phases), self.phases.step_count())
+    }
+
+    /// The time that the steps of both clocks go by.
+    pub fn step_time(&self, time: Tick) -> Tick {
+        (time - self.step_delay()).max(self.stagger.stepped_at.min(time))
     }
 
     /// `frontier` has just taken in a packet from `writer`.
@@ -145,9 +163,13 @@ impl LateClock {
             && now.since(self.stand_at(now, clock)) < self.context.tuning.clocks.hold_max
             && reachable.since(clock) < self.context.tuning.clocks.hold_max;
         let target = if is_standing { clock } else { turns.bound(time, clock, reachable) };
-        let is_worth_it = self.step_around(clock).1 < target || target >= wanted.min(self.first_awaited());
+        let is_step_due = self.step_around(clock).1 < target.min(self.phases.keeping_time(self.step_time(time)));
+        let is_worth_it = is_step_due || target >= wanted.min(self.first_awaited());
         let next = if is_worth_it && target > clock && !is_held(target) { target } else { clock };
-        let summary = self.summary_mark(time, frontier).min(marks.early).max(marks.summary);
+        if next > clock {
+            self.stagger.stepped_at = time;
+        }
+        let summary = self.summary_mark(self.step_time(time), frontier).min(marks.early).max(marks.summary);
         while self.awaited.first().is_some_and(|&tick| tick <= next) {
             self.awaited.pop_first();
         }
@@ -158,11 +180,9 @@ impl LateClock {
     pub fn wake_at(&self, now: Moment, time: NetworkTime, wanted: Tick) -> Moment {
         let drag = self.writers.drag().unwrap_or_default();
         let ahead = [wanted, self.first_awaited()].into_iter().filter(|&tick| tick > self.target && !self.is_held_back);
-        let step = self.step_around(self.phases.keeping_time(time.at(now))).1;
-        time.when(
-            now,
-            ahead.map(|tick| self.phases.time_to_reach(tick) + drag).fold(self.phases.time_to_reach(step), Tick::min),
-        )
+        let step = self.step_around(self.phases.keeping_time(self.step_time(time.at(now)))).1;
+        let step_at = self.phases.time_to_reach(step) + self.step_delay();
+        time.when(now, ahead.map(|tick| self.phases.time_to_reach(tick) + drag).fold(step_at, Tick::min))
     }
 
     pub fn next_stop(&self, clock: Tick) -> Tick {
@@ -187,7 +207,8 @@ impl LateClock {
 
     fn summary_mark(&self, time: Tick, frontier: &Frontier) -> Tick {
         let next_step = self.step_around(self.phases.keeping_time(time)).1;
-        if has_summaries(frontier, self.context.site) { next_step + self.reach + self.mark_delay } else { Tick(0) }
+        let way = self.stagger.most + self.reach + self.mark_delay;
+        if has_summaries(frontier, self.context.site) { next_step + way } else { Tick(0) }
     }
 
     fn first_awaited(&self) -> Tick {

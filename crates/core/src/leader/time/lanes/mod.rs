@@ -22,4 +22,5 @@ pub(in crate::leader) mod lead;
 pub(in crate::leader) mod mark_delay;
 mod pace;
 pub(in crate::leader) mod phases;
+mod stagger;
 pub(in crate::leader) mod turns;
