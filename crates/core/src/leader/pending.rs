@@ -159,6 +159,8 @@ impl Pending {
             Event::Conclude { .. } => Urgency::Client,
             // What merely arrives can wait for the clock's next step, since readers cannot use it before.
             Event::Receive { .. } | Event::CollectGarbage(_) if grants.is_empty() => Urgency::Nobody,
+            // Rounds alone can change this by one of its steps, again and again. It goes with the rows that it bears on.
+            Event::TimeLead(..) if self.context.has_many_sites() => Urgency::Nobody,
             _ => Urgency::Protocol,
         };
         self.cadence.note(urgency, self.is_in_flight());

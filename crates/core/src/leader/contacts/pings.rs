@@ -28,7 +28,8 @@ const HURRIED_FROM: f32 = 1.5;
 /// What is left of that count after each beat.
 const FADING: f32 = 0.875;
 const ROUNDS_PER_PHASE: u32 = 20;
-/// A round trip may meet the wait at both ends, and a proof of contact over a long link has little to spare.
+/// A round trip may meet the wait at both ends, and a proof of contact over a long link has little to spare. Prompt echoes
+/// leave it twice as much.
 const PATIENCE_MAX: Duration = Duration::from_millis(5);
 
 impl Contacts {
@@ -42,7 +43,7 @@ impl Contacts {
     /// How long messages can wait to share a wake-up, when no clock follows another: a small part of the `phase`, by which
     /// all waits for other sites go. It is zero if too few come for that to save any.
     pub fn patience(&self, phase: Duration) -> Duration {
-        let patience = (phase / ROUNDS_PER_PHASE).min(PATIENCE_MAX);
+        let patience = (phase / ROUNDS_PER_PHASE).min(if self.has_rhythm { 2 * PATIENCE_MAX } else { PATIENCE_MAX });
         let is_shared = patience * self.sites.len() as u32 >= self.context.tuning.timeouts.heartbeat * 4 / 5;
         if is_shared { patience } else { Duration::ZERO }
     }
