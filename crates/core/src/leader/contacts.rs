@@ -45,6 +45,8 @@ pub(super) struct Contacts {
     /// Whether any two may keep a [`rhythm`], and when the next call may be due.
     has_rhythm: bool,
     calls_at: Moment,
+    /// No write before this waits to hear that reads here see it, unless it has been found to.
+    first_awaited: Tick,
     interest: Interest,
     assurances: Assurances,
     /// When this node last woke from a pause.
@@ -207,7 +209,7 @@ impl Contacts {
             last_written: BTreeMap::new(),
         };
         let neighbours = context.plan.neighbours(context.site);
-        let (sites, due, far, unasked, interest, woke_at, has_rhythm) = Default::default();
+        let (sites, due, far, unasked, interest, woke_at, has_rhythm, first_awaited) = Default::default();
         let mut contacts = Self {
             context,
             term,
@@ -217,6 +219,7 @@ impl Contacts {
             unasked,
             has_rhythm,
             calls_at: Moment::MAX,
+            first_awaited,
             interest,
             assurances: given,
             woke_at,

@@ -4,6 +4,7 @@
 //! A ping goes with a packet if it can, so that the peer is woken once for both. Otherwise one goes at every other beat, and sooner only
 //! if something waits for it. Between beats, no other contact is looked at. Among many sites, most pairs keep a slower [rhythm](super::rhythm).
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId, SiteId, Tick};
@@ -82,6 +83,8 @@ impl Contacts {
                 awaited.push_back(update.position.tick);
             }
         }
+        let first = awaited.front().copied().unwrap_or(Tick::MAX);
+        self.first_awaited = self.first_awaited.min(first);
     }
 
     /// The relays have brought a packet that `writer` has not tagged so. Those after the gap that it leaves do not show that the relays
@@ -177,14 +180,20 @@ impl Contacts {
         self.due.extend(self.far.iter().filter(|site| is_due(&self.sites[site])));
         self.due.extend(self.unasked.iter().filter(|(_, due)| now >= **due).map(|(&site, _)| site));
         self.find_calls(now);
-        if self.due.is_empty() && !is_beat {
+        let sight = LazyCell::new(|| host.replica.view.sight_of_site(now, host.members_sight));
+        let may_see_awaited = self.has_rhythm && self.first_awaited <= host.replica.view.frontier.own.marks.late;
+        let sees_awaited = may_see_awaited && self.first_awaited <= sight.through;
+        if self.due.is_empty() && !is_beat && !sees_awaited {
             return;
         }
         self.has_rhythm = self.context.is_sparing(pending);
-        let sight = host.replica.view.sight_of_site(now, host.members_sight);
+        let sight = *sight;
         let visible_through = |site| host.replica.view.frontier.inbox(site).promises.marks.late.min(sight.through);
         if is_beat {
             self.find_due(now, visible_through);
+        }
+        if sees_awaited {
+            self.find_reports(now, sight.through, visible_through);
         }
         for site in std::mem::take(&mut self.due) {
             let contact = self.contact(site);
@@ -239,6 +248,18 @@ impl Contacts {
         let Context { notary, plan, site, .. } = &*self.context;
         let (_, notary) = notary.as_ref().filter(|_| !plan.relays(writer, *site).is_empty())?;
         Some(*self.sites.get_mut(&writer)?.relay_keys.ours.get_or_insert_with(|| StreamKey(notary.draw_key())))
+    }
+
+    /// Reads here see `through` more than they did. Finds the writers that wait to hear of that. The next beat finds any that this leaves.
+    fn find_reports(&mut self, now: Moment, through: Tick, visible_through: impl Fn(SiteId) -> Tick) {
+        self.first_awaited = Tick::MAX;
+        for (&site, contact) in self.sites.iter().filter(|(_, contact)| contact.is_active(now)) {
+            if contact.awaited.front().is_some_and(|&tick| tick <= visible_through(site)) {
+                self.due.insert(site);
+            }
+            self.first_awaited =
+                contact.awaited.iter().copied().filter(|&it| it > through).fold(self.first_awaited, Tick::min);
+        }
     }
 
     /// At a beat: finds those that cannot wait for the next.
