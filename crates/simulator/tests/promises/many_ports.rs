@@ -5,6 +5,7 @@
 mod detours;
 mod outages;
 mod own_links;
+mod rhythm;
 mod slow_lines;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -105,7 +105,7 @@ fn nothing_that_a_relay_has_altered_is_taken_in() -> Script {
 }
 
 impl Ports {
-    fn strike(&mut self, fault: fn(Vec<NodeId>, Vec<NodeId>) -> Fault, links: &[(u16, u16)]) -> Script {
+    pub(super) fn strike(&mut self, fault: fn(Vec<NodeId>, Vec<NodeId>) -> Fault, links: &[(u16, u16)]) -> Script {
         let nodes = |site| vec![node_of(SiteId(site))];
         links.iter().try_for_each(|&(from, to)| self.cluster.inject(fault(nodes(from), nodes(to))))
     }
