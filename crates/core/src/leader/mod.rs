@@ -538,6 +538,11 @@ impl Leader {
         self.contacts.round_trip(site)
     }
 
+    /// See [`Contacts::slack`].
+    pub fn slack(&self, site: SiteId) -> Duration {
+        self.contacts.slack(site)
+    }
+
     /// The way to `site` is a detour. With slower pings, that could seem to have failed.
     pub fn note_detour(&mut self, now: Moment, site: SiteId) {
         self.contacts.hurry(now, site);

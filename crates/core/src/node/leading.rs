@@ -13,7 +13,7 @@ use tidemark_wire::stream::{Item, Tenure};
 
 use super::Node;
 use crate::codec::encode;
-use crate::leader::{Host, Leader};
+use crate::leader::{Host, Leader, Touch};
 use crate::link_survey::Troubles;
 use crate::{DiskError, Term};
 
@@ -93,7 +93,8 @@ impl Node {
             }
             let (touches, silence) = (leader.touches(now), self.context.tuning.timeouts.silence);
             let has_answered = |within| {
-                touches.iter().filter(move |touch| now.since(touch.answered_at) < within).map(|touch| touch.site)
+                let is_recent = move |it: &&Touch| now.since(it.answered_at) < within + leader.slack(it.site);
+                touches.iter().filter(is_recent).map(|touch| touch.site)
             };
             let answering = has_answered(silence).filter(|&site| !self.detours.has_detour(site)).collect();
             let mut lost = &sites - &has_answered(2 * silence).collect();
