@@ -56,6 +56,11 @@ const ROUNDS_TO_NARROW: u32 = 12;
 const ROUNDS_PER_REST: u32 = 4;
 const RESTS: Backoff = Backoff::new(Duration::from_secs(1), RESTS_MAX);
 const RESTS_MAX: Duration = Duration::from_secs(15);
+/// A site with more neighbours than this probes them all only to confirm that a follower is better, and otherwise one or two of the troubled.
+const NEIGHBOURS_FEW: usize = 6;
+/// For how many rounds it then goes on after one in which a follower was better, and how many of those it can afford.
+const ROUNDS_TO_CONFIRM: u32 = 2;
+const WIDE_ROUNDS: Budget = Budget::new(24, Duration::from_secs(2));
 
 pub(crate) struct LinkSurvey {
     context: Arc<Context>,
@@ -78,8 +83,14 @@ pub(crate) struct LinkSurvey {
     /// With whether it was lost, and until when that is remembered.
     troubled: BTreeMap<(SiteId, bool), Moment>,
     rests: Backoff,
+    /// Among many neighbours: for how many more rounds all are probed, and how many samples there have been.
+    rounds_to_confirm: u32,
+    wide_rounds: Budget,
+    sample_count: usize,
     /// Whether the last followers that were found better were only faster.
     was_slow: bool,
+    /// Whether the last round probed all neighbours.
+    is_wide: bool,
 }
 
 /// What the leader knows of its links without a survey.
@@ -120,7 +131,11 @@ impl LinkSurvey {
             fruitless_rounds: 0,
             troubled: BTreeMap::new(),
             rests: RESTS,
+            rounds_to_confirm: 0,
+            wide_rounds: WIDE_ROUNDS,
+            sample_count: 0,
             was_slow: false,
+            is_wide: false,
         }
     }
 
@@ -185,8 +200,8 @@ impl LinkSurvey {
         let reports = std::mem::take(&mut self.reports);
         let is_consecutive = now < self.next_round + ROUND;
         let streaks = std::mem::take(&mut self.streaks);
-        let Troubles { mut sites, lost, answering, filled } = troubles();
-        let was_narrow = self.fruitless_rounds >= ROUNDS_TO_NARROW;
+        let Troubles { sites, lost, answering, filled } = troubles();
+        let was_narrow = !self.is_wide;
         self.troubled.retain(|_, until| now < *until);
         for &site in &sites {
             let is_lost = lost.contains(&site);
@@ -218,7 +233,7 @@ impl LinkSurvey {
                 }
             }
             let Some(advantage) = advantage_over(&report, &own, self.node.site) else { continue };
-            self.fruitless_rounds = 0;
+            (self.fruitless_rounds, self.rounds_to_confirm) = (0, ROUNDS_TO_CONFIRM);
             if was_narrow {
                 continue;
             }
@@ -244,10 +259,7 @@ impl LinkSurvey {
             return winners;
         }
 
-        if self.fruitless_rounds < ROUNDS_TO_NARROW {
-            sites.extend(self.context.plan.neighbours(self.node.site));
-        }
-        let sites = Vec::from_iter(sites);
+        let sites = self.choose(now, sites, &lost);
         self.own = self.report(now);
         self.probe(now, &sites, outputs);
         let followers = self.context.placement().nodes(self.node.site).filter(|&node| node != self.node);
@@ -255,6 +267,30 @@ impl LinkSurvey {
             followers.map(|node| Output::send(node, Body::Survey(SurveyMessage::Round { sites: sites.clone() }))),
         );
         winners
+    }
+
+    /// The sites to probe in this round.
+    fn choose(&mut self, now: Moment, mut troubled: BTreeSet<SiteId>, lost: &BTreeSet<SiteId>) -> Vec<SiteId> {
+        let neighbours = self.context.plan.neighbours(self.node.site);
+        let are_few = neighbours.len() <= NEIGHBOURS_FEW;
+        self.is_wide = match are_few {
+            true => self.fruitless_rounds < ROUNDS_TO_NARROW,
+            false => self.rounds_to_confirm > 0 && self.wide_rounds.left(now) > 0,
+        };
+        self.rounds_to_confirm = self.rounds_to_confirm.saturating_sub(1);
+        if self.is_wide {
+            self.wide_rounds.spend(now, 1);
+            troubled.extend(neighbours);
+        }
+        if self.is_wide || are_few {
+            return Vec::from_iter(troubled);
+        }
+        // Each stays in the sample for long enough to be heard from, and the lost come first.
+        self.sample_count += 1;
+        let turn = self.sample_count / ROUNDS_PER_REST as usize;
+        let in_turn = |sites: &BTreeSet<SiteId>| sites.iter().copied().nth(turn % sites.len().max(1));
+        let sample = [in_turn(lost), in_turn(&(&troubled - lost))];
+        sample.into_iter().flatten().collect()
     }
 
     fn probe(&self, now: Moment, sites: &[SiteId], outputs: &mut Vec<Output>) {

@@ -41,6 +41,7 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
         let wait = Duration::from_secs(arguments.handshake_seconds) * place / sites.len() as u32;
         simulation.inject(Fault::SlowHandshakes(site, wait))?;
     }
+    simulation.run_for(Duration::from_secs(arguments.handshake_seconds))?;
     simulation.settle()?;
     println!("started in {:.1?}, with {} elections at {} sites", simulation.now(), simulation.elections(), sites.len());
 
@@ -65,8 +66,9 @@ fn watch(simulation: &mut Simulation, title: &str, seconds: u64) -> Result<(), V
     simulation.run_for(Duration::from_secs(seconds))?;
     let (after, elections) = (simulation.traffic(), simulation.elections() - elections);
     let [messages, probes] = [after.messages - before.messages, after.probes - before.probes].map(|it| it / seconds);
+    let detoured = (after.detoured - before.detoured) / seconds;
     println!(
-        "{title}, {seconds} s: {elections} elections; {messages} messages a second, of which {probes} are for repair"
+        "{title}, {seconds} s: {elections} elections; {messages} messages a second, of which {probes} are for repair, and {detoured} of those for detours"
     );
     Ok(())
 }

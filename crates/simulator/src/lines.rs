@@ -48,6 +48,8 @@ pub struct Traffic {
     pub messages: u64,
     /// Those of surveys and detours.
     pub probes: u64,
+    /// Those of detours alone.
+    pub detoured: u64,
     /// To sites whose line was thin.
     pub thin_bytes: u64,
 }
@@ -71,6 +73,7 @@ impl Lines {
     pub fn cross(&mut self, now: Duration, ends: [SiteId; 2], message: &Message) -> Duration {
         self.traffic.messages += 1;
         self.traffic.probes += u64::from(message.kind() == "probes");
+        self.traffic.detoured += u64::from(message.detour_ends().is_some());
         let mut at = ends.iter().filter_map(|site| self.connected_at.get(site)).fold(now, |at, &other| at.max(other));
         for (direction, site) in ends.iter().enumerate() {
             let Some(line) = self.thin.get_mut(site) else { continue };
@@ -139,6 +142,6 @@ impl Simulation {
         self.run_for(WATCHED_FOR)?;
         ensure!(self.elections() == elections, Progress, "elections go on long after the heal");
         let Traffic { messages, probes, .. } = self.traffic();
-        Ok(Traffic { messages: messages - before.messages, probes: probes - before.probes, thin_bytes: 0 })
+        Ok(Traffic { messages: messages - before.messages, probes: probes - before.probes, ..Traffic::default() })
     }
 }

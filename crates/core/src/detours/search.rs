@@ -15,8 +15,8 @@ use crate::context::Context;
 /// How many ways are tried at once when a site falls quiet, and how many at each heartbeat after that.
 const FIRST_TRIES: usize = 14;
 const TRIES_PER_BEAT: usize = 2;
-/// Of those first bursts, for all sites together.
-const BURSTS: Budget = Budget::new(16, Duration::from_secs(1));
+/// Of those first bursts, for all sites together. Any more sites that fall quiet at once share them.
+const BURSTS: Budget = Budget::new(6, Duration::from_secs(1));
 /// After this long with no further site to seek, there are tries at only one heartbeat in so many.
 const HASTE_LIFE: Duration = Duration::from_secs(5);
 const BEATS_WITHOUT_HASTE: u32 = 8;
