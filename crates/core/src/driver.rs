@@ -45,7 +45,10 @@ impl Message {
 
     /// Whether it should pass larger messages that were sent before it. These measure the link, or show that it is up.
     pub fn may_overtake(&self) -> bool {
-        matches!(self.0, Body::Ping(_) | Body::StandIn { .. } | Body::Survey(_))
+        match &self.0 {
+            Body::Detoured(detoured) => !matches!(detoured.cargo, tidemark_wire::detour::Cargo::Sealed(_)),
+            body => matches!(body, Body::Ping(_) | Body::StandIn { .. } | Body::Survey(_)),
+        }
     }
 
     /// Its first sender and its last receiver, if it is on a detour. An injected cut may hold for those too.

@@ -241,11 +241,13 @@ impl Detours {
         changed
     }
 
-    /// Adds a copy by the detour, for each of the `outputs` from `start` on whose receiver has one.
-    pub fn copy(&self, outputs: &mut Vec<Output>, start: usize, format: Format) {
+    /// Adds a copy by the detour, for each of the `outputs` from `start` on whose receiver has one. A reseed or a fill is too large to send
+    /// twice on a suspicion, and can wait.
+    pub fn copy(&self, now: Moment, outputs: &mut Vec<Output>, start: usize, format: Format) {
         for index in start..outputs.len() {
             if let Output::Send { to, message: Message(body) } = &outputs[index]
                 && let Some(way) = self.detour_to(*to).filter(|_| may_take_detour(body))
+                && (!matches!(body, Body::Reseed(_) | Body::Fill(_)) || self.in_use(now).any(|it| it.0 == to.site))
                 && let Some(sealed) = self.seals.close(&self.context, self.node, *to, body, format)
             {
                 outputs.push(send(way.clone(), Cargo::Sealed(sealed)));

@@ -258,7 +258,7 @@ impl Node {
     fn complete_outputs(&mut self, now: Moment, outputs: &mut Vec<Output>, first: usize) {
         outputs.append(&mut self.outbox);
         self.inbound.take_outcomes(now, outputs, first);
-        self.detours.copy(outputs, first, self.format());
+        self.detours.copy(now, outputs, first, self.format());
         self.name_format_on_detours(&mut outputs[first..]);
     }
 
