@@ -16,6 +16,10 @@ pub struct Summary {
     /// By the column's number in the stored row, rising.
     #[cbor(n(0), with = "adapter")]
     columns: SmallVec<[(u16, Detail); 2]>,
+    /// Of a read: the columns that it needs less of to be *fresh*, and how much. It still gets all of `columns` as of its position,
+    /// so this bears only on how late that must be. No summary that is derived from this one has them.
+    #[n(1)]
+    busy: Option<Vec<(u16, Detail)>>,
 }
 
 /// How much of one column a summary keeps.
@@ -40,6 +44,18 @@ impl Summary {
             Ok(place) => self.columns[place].1 = self.columns[place].1.widened(detail),
             Err(place) => self.columns.insert(place, (column, detail)),
         }
+    }
+
+    /// The same, for a read that need not be later than an answered write which has left `awaited` as it was.
+    pub fn awaiting_only(&self, awaited: &Self) -> Self {
+        let busy = Vec::from_iter(awaited.columns().filter(|it| !self.columns.contains(it)));
+        Self { columns: self.columns.clone(), busy: (!busy.is_empty()).then_some(busy) }
+    }
+
+    /// What a read of this must have fresh, if that is less than all of it.
+    pub fn awaited(&self) -> Option<Self> {
+        let busy = self.busy.as_ref()?;
+        Some(self.columns().map(|kept| *busy.iter().find(|it| it.0 == kept.0).unwrap_or(&kept)).collect())
     }
 
     /// Keeps all that `other` keeps as well.
@@ -82,7 +98,7 @@ impl Summary {
                 (column, Detail::Clamped { low, high })
             }
         };
-        Self { columns: self.columns().map(changed).collect() }
+        self.columns().map(changed).collect()
     }
 
     /// Whether it keeps no column whole. Most writes leave such a summary as it was.
@@ -128,6 +144,15 @@ mod tests {
         assert!(whole(1).covers(&clamped(0, 1)) && !clamped(0, 1).covers(&whole(1)));
         assert!(!whole(1).covers(&whole(2)), "a column that it does not name is dropped");
         assert!(whole(1).covers(&Summary::default()), "every summary says whether the row exists");
+    }
+
+    #[test]
+    fn a_busy_column_is_still_read_whole() {
+        let whole = Summary::from_iter([(0, Detail::Whole), (1, Detail::Whole)]);
+        let awaited = Summary::from_iter([(0, Detail::Whole), (1, Detail::Clamped { low: 0, high: 1 })]);
+        let read = whole.awaiting_only(&awaited);
+        assert!(read.covers(&whole) && !awaited.covers(&read));
+        assert_eq!([read.awaited(), read.rounded().awaited(), whole.awaited()], [Some(awaited), None, None]);
     }
 
     #[test]

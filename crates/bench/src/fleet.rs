@@ -59,8 +59,11 @@ impl Fleet {
         let mut sites = Vec::new();
         for site in &options.sites {
             let (share, mut target) = (freight.topology.shares[site], endpoints.nodes(site)?);
-            let settings =
-                [(options.at_leader, PREFER_LEADER), (options.counters, "-c tidemark.counters=sailings.free")];
+            let settings = [
+                (options.at_leader, PREFER_LEADER),
+                (options.counters, "-c tidemark.counters=sailings.free"),
+                (options.busy_columns, "-c tidemark.busy_columns=sailings.free"),
+            ];
             let settings = Vec::from_iter(settings.iter().filter(|it| it.0).map(|it| it.1));
             target.login.options = (!settings.is_empty()).then(|| settings.join(" "));
             if share > 0.0 && Generator::new(freight, site, &traffic).is_some() {

@@ -74,6 +74,9 @@ pub struct Options {
     /// Have terminals name sailings.free in tidemark.counters. The room that a booking is shown is then outside the serial order
     #[arg(long)]
     pub counters: bool,
+    /// Have terminals name sailings.free in tidemark.busy_columns. A booking may then be ordered before a partner's that was just answered
+    #[arg(long, conflicts_with = "counters")]
+    pub busy_columns: bool,
     /// Milliseconds that a terminal pauses before each statement that follows a BEGIN, as an application that has work to do
     #[arg(long, value_name = "MS", default_value = "0", value_parser = amount)]
     pub pause: f64,

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHasher};
 use tidemark_base::{Moment, encoding};
 use tidemark_executor::{Call, Identity, Program, Statement};
+use tidemark_sql::setting::{BUSY_COLUMNS, COUNTERS, changed};
 
 use crate::habits::Habits;
 use crate::transaction::Rehearsal;
@@ -171,6 +172,8 @@ impl BlockKind {
         let mut hasher = FxHasher::default();
         (identity.map(|it| (&it.name, it.serial)), first.search_path(), StatementShape::of(&first.statement))
             .hash(&mut hasher);
+        // These change what it must wait for.
+        [BUSY_COLUMNS, COUNTERS].map(|name| changed(first.settings.as_deref(), name)).hash(&mut hasher);
         Self(hasher.finish())
     }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    ASSIGNED_SCOPE, AT, AWAIT_STANDBY, COUNTERS, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind,
-    Known, LOG_MIN_DURATION, LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE,
-    TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, WRITE_TIME, changed,
-    check_free, inherited, known, logged_duration, parse_duration, show_duration,
+    ASSIGNED_SCOPE, AT, AWAIT_STANDBY, BUSY_COLUMNS, COUNTERS, DIRECT_CONNECTION, HOLD_WRITES, INHERITED,
+    KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING,
+    ROW_SECURITY, SCOPE, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS,
+    WRITE_TIME, changed, check_free, inherited, known, logged_duration, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -190,7 +190,7 @@ impl Settings {
                 self.others.remove(LOGIN_TIME_ZONE);
                 self.note_change(LOGIN_TIME_ZONE);
             }
-            COUNTERS => self.set_other(name, &tidemark_sql::counters::parse(value)?)?,
+            BUSY_COLUMNS | COUNTERS => self.set_other(name, &tidemark_sql::counters::parse(name, value)?)?,
             "lock_timeout" => self.set_other(name, &show_duration(parse_duration(name, value)?))?,
             "check_function_bodies" | ROW_SECURITY => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
             RESTORING | TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
@@ -211,7 +211,7 @@ impl Settings {
             _ => {}
         }
         if !name.starts_with("tidemark.")
-            || [AT, COUNTERS, KNOWN_DUMP_EDITION, WRITE_TIME].contains(&name)
+            || [AT, BUSY_COLUMNS, COUNTERS, KNOWN_DUMP_EDITION, WRITE_TIME].contains(&name)
             || inherited(name).is_some() && name != AWAIT_STANDBY
             || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
                 .contains(&name)

@@ -59,8 +59,8 @@ struct Limit {
     is_valid: bool,
 }
 
-/// Checks a value of the setting, and spells it as SHOW does and as [`of_table`] expects it.
-pub fn parse(value: &str) -> Checked<String> {
+/// Checks a `value` of this or a like `setting`, and spells it as SHOW does and as [`of_table`] expects it.
+pub fn parse(setting: &str, value: &str) -> Checked<String> {
     let spell = |item: &str| {
         let (name, bound) = match item.split_once(':') {
             Some((name, bound)) => (name, format!(":{}", bound.trim().parse::<i64>().ok()?)),
@@ -77,21 +77,21 @@ pub fn parse(value: &str) -> Checked<String> {
     let items = value.split(',').filter(|_| !value.trim().is_empty()).map(spell).collect::<Option<Vec<_>>>();
     let is_repeated = |items: &[(String, String)], at: usize| items[..at].iter().any(|it| it.0 == items[at].0);
     let items = items.filter(|items| !(0..items.len()).any(|at| is_repeated(items, at))).ok_or_else(|| {
-        SqlError::invalid_parameter(format!("invalid value for parameter \"{COUNTERS}\": \"{value}\"")).with_hint(
+        SqlError::invalid_parameter(format!("invalid value for parameter \"{setting}\": \"{value}\"")).with_hint(
             "Name each column once, as table.column or schema.table.column, with commas between. A bound may follow: sailings.free:5.",
         )
     })?;
     Ok(Vec::from_iter(items.into_iter().map(|(name, bound)| name + &bound)).join(","))
 }
 
-/// Those of `table` that the `setting` names. A name of a table that is never read is never looked up.
-pub fn of_table(setting: &str, table: &Table, access: &mut dyn Access) -> Result<SmallVec<[Counter; 1]>> {
+/// Those of `table` that the `value` of a `setting` names. A name of a table that is never read is never looked up.
+pub fn of_table(setting: &str, value: &str, table: &Table, access: &mut dyn Access) -> Result<SmallVec<[Counter; 1]>> {
     let mut counters = SmallVec::new();
-    for item in setting.split(',') {
+    for item in value.split(',') {
         let (name, bound) = item.split_once(':').map_or((item, None), |(name, bound)| (name, bound.parse().ok()));
         let name = if name.contains('"') { Cow::Owned(name.replace('"', "")) } else { Cow::Borrowed(name) };
         if let Some((_, column)) = name.rsplit_once('.').filter(|(named, _)| *named == table.name) {
-            counters.push(Counter::new(table, eligible_column(table, column, access)?, bound, access)?);
+            counters.push(Counter::new(table, eligible_column(setting, table, column, access)?, bound, access)?);
         }
     }
     Ok(counters)
@@ -101,22 +101,23 @@ pub fn of_table(setting: &str, table: &Table, access: &mut dyn Access) -> Result
 pub fn name_for(table: &Table, column: usize) -> Option<String> {
     let (schema, name) = split_name(&table.name);
     let name = [schema, name, &table.columns[column].name].map(quoted).join(".");
-    obstacle(table, column).is_none().then(|| parse(&name).ok())?
+    obstacle(table, column).is_none().then(|| parse(COUNTERS, &name).ok())?
 }
 
-fn eligible_column(table: &Table, name: &str, access: &dyn Access) -> Checked<usize> {
+fn eligible_column(setting: &str, table: &Table, name: &str, access: &dyn Access) -> Checked<usize> {
     if access.format() < Format::TWELVE {
         let hint = "Run `tidemark upgrade` once every node has this release.";
-        return Err(unsupported(format!("{COUNTERS} before format 12"), hint));
+        return Err(unsupported(format!("{setting} before format 12"), hint));
     }
     let Some((column, _)) = table.visible_columns().find(|(_, column)| column.name == name) else {
         let message =
-            format!("column \"{name}\" of relation \"{}\", which {COUNTERS} names, does not exist", table.name);
+            format!("column \"{name}\" of relation \"{}\", which {setting} names, does not exist", table.name);
         return Err(fail(sqlstate::UNDEFINED_COLUMN, message));
     };
     obstacle(table, column).map_or(Ok(column), |obstacle| {
-        let what = format!("{}.{name} as a counter, since {obstacle},", table.name);
-        Err(unsupported(what, &format!("Leave it out of {COUNTERS}.")))
+        let role = if setting == COUNTERS { "a counter" } else { "a busy column" };
+        let what = format!("{}.{name} as {role}, since {obstacle},", table.name);
+        Err(unsupported(what, &format!("Leave it out of {setting}.")))
     })
 }
 
@@ -260,12 +261,12 @@ mod tests {
             ("Sailings.FREE", "sailings.free"),
             ("public.sailings.free , desk.\"Pools\".free: -5", "sailings.free,desk.\"Pools\".free:-5"),
         ] {
-            assert_eq!(parse(given).as_deref(), Ok(spelt));
-            assert_eq!(parse(spelt).as_deref(), Ok(spelt));
+            assert_eq!(parse(COUNTERS, given).as_deref(), Ok(spelt));
+            assert_eq!(parse(COUNTERS, spelt).as_deref(), Ok(spelt));
         }
         for wrong in ["free", "a.b.c.d", "a.b,", "a.b:", "a.b:1.5", "a.b,public.a.b:1", "\"a.b\".c", "a b.c", "a.\"\""]
         {
-            assert_eq!(parse(wrong).map_err(|it| it.code), Err(sqlstate::INVALID_PARAMETER_VALUE), "{wrong}");
+            assert_eq!(parse(COUNTERS, wrong).map_err(|it| it.code), Err(sqlstate::INVALID_PARAMETER_VALUE), "{wrong}");
         }
     }
 }

@@ -6,6 +6,8 @@ use std::cell::Cell;
 pub enum Mistake {
     /// A counter's number stands in for the true one, whichever side of its bound that is on.
     IgnoreBounds,
+    /// A read of a busy column waits for no change of that number, even across its bound.
+    AwaitNoSellOut,
 }
 
 thread_local!(static PLANTED: Cell<Option<Mistake>> = const { Cell::new(None) });

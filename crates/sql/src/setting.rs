@@ -96,6 +96,8 @@ pub const HOLD_WRITES: &str = "tidemark.hold_writes";
 
 /// A list of columns. See [`crate::counters`].
 pub const COUNTERS: &str = "tidemark.counters";
+/// See `run/busy_columns.rs`.
+pub const BUSY_COLUMNS: &str = "tidemark.busy_columns";
 
 /// See [`Scope`].
 pub const SCOPE: &str = "tidemark.scope";
@@ -229,6 +231,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.after", Kind::Field("")),
     quiet(AT, Kind::Field("")),
     quiet(AWAIT_STANDBY, Kind::Field("off")),
+    quiet(BUSY_COLUMNS, Kind::Free("")),
     quiet(COUNTERS, Kind::Free("")),
     quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),

@@ -110,10 +110,11 @@ impl CopiesRead {
         self.0.len() > count
     }
 
-    /// Whether any of these has all that a read of `summary` uses of `fragment`.
+    /// Whether a position that is recent enough for these is so for a read of `summary` from `fragment`.
     pub fn covers(&self, fragment: Fragment, summary: Option<&Summary>) -> bool {
-        let has_all = |read: Option<&Summary>| read.is_none_or(|read| summary.is_some_and(|it| read.covers(it)));
-        self.iter().any(|(of, read)| of == fragment && has_all(read))
+        let awaited = |summary: &Summary| summary.awaited().unwrap_or_else(|| summary.clone());
+        let has_all = |read: &Summary| summary.is_some_and(|it| awaited(read).covers(&awaited(it)));
+        self.iter().any(|(of, read)| of == fragment && read.is_none_or(has_all))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Fragment, Option<&Summary>)> {

@@ -76,7 +76,7 @@ impl Machine<'_> {
     pub fn counters_of(&mut self, table: &Table) -> Result<SmallVec<[Counter; 1]>> {
         let applies = self.counting.is_some() && !self.is_in_definer && !self.is_guarding;
         match changed(self.context.session.settings.as_deref(), COUNTERS).filter(|_| applies) {
-            Some(setting) => counters::of_table(setting, table, self.access),
+            Some(setting) => counters::of_table(COUNTERS, setting, table, self.access),
             None => Ok(SmallVec::new()),
         }
     }
@@ -84,11 +84,19 @@ impl Machine<'_> {
     /// What will do instead of `summary`, for the rows of `scan` in the fragment of `key`, if they are copies and it shows a counter.
     #[inline(never)]
     pub fn summary_relied_on(&mut self, scan: &Scan, summary: &Summary, key: &[u8]) -> Result<Option<Summary>> {
+        let counters = self.counters_of(&scan.table)?;
+        if self.has_room() && !self.can_write(key) { self.within_bounds(scan, summary, &counters) } else { Ok(None) }
+    }
+
+    /// `summary`, with no more of each of the `counters` that `scan` shows than tells its side of its bound, and of the scan's comparisons.
+    pub(super) fn within_bounds(
+        &mut self,
+        scan: &Scan,
+        summary: &Summary,
+        counters: &[Counter],
+    ) -> Result<Option<Summary>> {
         let mut relied_on = None;
-        for counter in self.counters_of(&scan.table)? {
-            let Some(used) = scan.number(counter.column).filter(|_| self.has_room() && !self.can_write(key)) else {
-                continue;
-            };
+        for (counter, used) in counters.iter().filter_map(|it| Some((it, scan.number(it.column)?))) {
             let others = relied_on.as_ref().unwrap_or(summary).columns().filter(|it| it.0 != used.stored_as);
             let mut narrower = Summary::from_iter(others.chain([(used.stored_as, counter.detail)]));
             for (comparison, other) in self.comparisons(used)? {
@@ -273,7 +281,7 @@ impl Machine<'_> {
         self.counting.as_ref().is_some_and(|counting| counting.rows < ROWS_MAX)
     }
 
-    fn can_write(&self, key: &[u8]) -> bool {
+    pub(super) fn can_write(&self, key: &[u8]) -> bool {
         self.access.placement().holding(self.access.site(), Fragment::of(key)).is_some_and(|it| it.is_writable())
     }
 

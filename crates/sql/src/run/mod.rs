@@ -18,6 +18,7 @@
 
 mod activity;
 mod agreement;
+mod busy_columns;
 mod combination;
 mod constraints;
 mod counters;
@@ -134,6 +135,7 @@ struct Machine<'run> {
     share: Option<Box<reach::Share>>,
     /// Whether the session has named any. Without `counting` they are read exactly, as by the check of a constraint.
     has_counters: bool,
+    has_busy_columns: bool,
     counting: Option<Box<counters::Counting<'run>>>,
     key_changes: KeyChanges<'run>,
     access: &'run mut dyn Access,
@@ -377,6 +379,11 @@ impl<'run> Machine<'run> {
             is_guarding: false,
             scope: Scope::All,
             share: None,
+            has_busy_columns: crate::setting::changed(
+                context.session.settings.as_deref(),
+                crate::setting::BUSY_COLUMNS,
+            )
+            .is_some(),
             has_counters: crate::setting::changed(context.session.settings.as_deref(), crate::setting::COUNTERS)
                 .is_some(),
             counting: None,

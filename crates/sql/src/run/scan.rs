@@ -153,7 +153,8 @@ impl<'run> Machine<'run> {
     ) -> Result<u64> {
         self.rows_read += 1;
         let narrower = self.narrower(reading.scan, summary, key)?;
-        let summary = narrower.as_ref().or(summary);
+        let marked = self.marked(reading.scan, narrower.as_ref().or(summary), key)?;
+        let summary = marked.as_ref().or(narrower.as_ref()).or(summary);
         match self.visible_row(key, summary).map_err(|error| refused(error, reading.writes_named_owners()))? {
             Some(row) => self.offer(reading, key, &row, narrower.is_some(), visit),
             None => Ok(0),
@@ -164,6 +165,12 @@ impl<'run> Machine<'run> {
     #[inline]
     fn narrower(&mut self, scan: &Scan, summary: Option<&Summary>, key: &[u8]) -> Result<Option<Summary>> {
         summary.filter(|_| self.has_counters).map_or(Ok(None), |summary| self.summary_relied_on(scan, summary, key))
+    }
+
+    /// `summary` with its busy columns marked, if it has any.
+    #[inline]
+    fn marked(&mut self, scan: &Scan, summary: Option<&Summary>, key: &[u8]) -> Result<Option<Summary>> {
+        summary.filter(|_| self.has_busy_columns).map_or(Ok(None), |summary| self.with_busy_columns(scan, summary, key))
     }
 
     /// `span` is of the table's rows, or of the entries of the scan's index.
@@ -183,8 +190,9 @@ impl<'run> Machine<'run> {
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
             let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
             let narrower = self.narrower(reading.scan, summary, &span.start)?;
+            let marked = self.marked(reading.scan, narrower.as_ref().or(summary), &span.start)?;
             let page = self
-                .visible_page(&span, reading.direction, limit, narrower.as_ref().or(summary))
+                .visible_page(&span, reading.direction, limit, marked.as_ref().or(narrower.as_ref()).or(summary))
                 .map_err(|error| refused(error, reading.writes_named_owners()))?;
             (read, self.rows_read) = (read + page.rows.len() as u64, self.rows_read + page.rows.len() as u64);
             // Each scan that is under way has a page, and recursion can nest a thousand of them.

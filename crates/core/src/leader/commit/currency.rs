@@ -107,6 +107,8 @@ impl Currency {
             if !wants_present && is_confirmed(it, fragment, summary) {
                 continue;
             }
+            let awaited = summary.filter(|_| !it.wants_present).and_then(Summary::awaited);
+            let summary = awaited.as_ref().or(summary);
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
                 let contacts = &look.env.contacts;

@@ -46,6 +46,7 @@ struct Job {
     /// The port that its first statement names, and the one whose count it reads. A plain write has none.
     partners: Option<(usize, usize)>,
     pause: Duration,
+    settings: &'static str,
     arrived: Duration,
     took: Duration,
     tries: u32,
@@ -63,6 +64,8 @@ struct Desk {
     idle: [Vec<ScriptedSession>; 3],
     /// Each with the time for its next statement, unless it waits for an answer.
     open: Vec<(ScriptedSession, Job, Option<Duration>)>,
+    /// Each booking sends this after BEGIN.
+    settings: &'static str,
     acknowledged: BTreeMap<Row, u64>,
     done: Vec<Job>,
 }
@@ -84,7 +87,7 @@ impl Job {
             _ if self.replies.last().is_some_and(|it| it.contains('!')) => "ROLLBACK".into(),
             _ if self.error.is_some() => return None,
             (None, 0) => format!("UPDATE pools SET free = free + 1 {here} RETURNING free"),
-            (Some((named, _)), 0) => format!("BEGIN; SELECT berth FROM plans {}", at(named)),
+            (Some((named, _)), 0) => format!("BEGIN; {}; SELECT berth FROM plans {}", self.settings, at(named)),
             (Some((_, partner)), 1) => format!("SELECT free FROM pools {}", at(partner)),
             (Some(_), 2) => format!("SELECT free FROM pools {here}"),
             (Some(_), 3) => format!("UPDATE pools SET free = {} {here}", self.count(2) + 1),
@@ -105,6 +108,10 @@ impl Job {
 impl Desk {
     /// Its nodes have seen enough bookings to know what they do.
     fn start(seed: u64) -> Self {
+        Self::start_with(seed, "")
+    }
+
+    fn start_with(seed: u64, settings: &'static str) -> Self {
         let mut it = Sessions::start_on(Mix::quiet(plan_of(FILE)), "A", &[]);
         let session = it.open("A", 0);
         it.ask(session, "CREATE TABLE plans (owner text, id integer, berth integer, PRIMARY KEY (owner, id))");
@@ -114,7 +121,7 @@ impl Desk {
             assert_eq!(it.ask(session, &rows), "INSERT 0 8");
         }
         let (idle, open, acknowledged, done) = Default::default();
-        let mut desk = Self { it, random: ChaCha8Rng::seed_from_u64(seed), idle, open, acknowledged, done };
+        let mut desk = Self { it, random: ChaCha8Rng::seed_from_u64(seed), idle, open, settings, acknowledged, done };
         desk.run(&Traffic { bookings: 3.0, plain_writes: 5.0, rows: 1..9, ..Traffic::default() }, millis(2500));
         desk.finish();
         desk
@@ -149,7 +156,7 @@ impl Desk {
         let (port, now) = (job.row.0, self.it.cluster.now());
         let session = self.idle[port].pop();
         let session = session.unwrap_or_else(|| self.it.open(PORTS[port], self.random.random_range(0..2)));
-        self.open.push((session, Job { arrived: now, ..job }, Some(now)));
+        self.open.push((session, Job { arrived: now, settings: self.settings, ..job }, Some(now)));
     }
 
     fn step(&mut self) {
@@ -293,8 +300,7 @@ fn blocks_that_begin_alike_but_mostly_only_read_do_not_wait() {
 }
 
 /// Each fault lasts for up to a second, and some bookings are not as their nodes expect.
-fn run_with_faults(seed: u64) -> Vec<Job> {
-    let mut desk = Desk::start(seed);
+fn run_with_faults(mut desk: Desk, seed: u64) -> Vec<Job> {
     let traffic = Traffic { bookings: 20.0, straying: 0.15, ..busy() };
     let mut windows_given = 0;
     for round in 0..7 {
@@ -326,7 +332,7 @@ fn run_with_faults(seed: u64) -> Vec<Job> {
 #[test]
 fn bookings_in_windows_are_serializable_and_fresh_under_faults() {
     for seed in 0..4 {
-        let jobs = run_with_faults(seed);
+        let jobs = run_with_faults(Desk::start(seed), seed);
         assert_serializable(&jobs);
         assert!(stale(&jobs).is_none(), "seed {seed}: {:?}", stale(&jobs));
     }
@@ -334,7 +340,9 @@ fn bookings_in_windows_are_serializable_and_fresh_under_faults() {
 
 #[test]
 fn a_window_without_a_question_is_caught() {
-    assert!((0..4).any(|seed| stale(&Mistake::WindowWithoutQuestion.plant(|| run_with_faults(seed))).is_some()));
+    assert!((0..4).any(|seed| {
+        stale(&Mistake::WindowWithoutQuestion.plant(|| run_with_faults(Desk::start(seed), seed))).is_some()
+    }));
 }
 
 /// A's clock is ahead, behind a link that hides it. C's bookings wait for windows on B, and one in five reads A instead.
@@ -354,4 +362,54 @@ fn a_window_confirms_only_the_copies_that_it_was_asked_for() {
     };
     assert!(!has_stale_booking());
     assert!(Mistake::WindowConfirmsAllCopies.plant(has_stale_booking));
+}
+
+const BUSY: &str = "SET tidemark.busy_columns = 'pools.free'";
+
+#[test]
+fn bookings_with_a_busy_column_wait_half_as_long_and_stay_serializable() {
+    let median = |mut desk: Desk| {
+        desk.run(&busy(), millis(2000));
+        let jobs = desk.finish();
+        assert_serializable(&jobs);
+        let mut times = Vec::from_iter(bookings(&jobs).map(|job| job.took));
+        times.sort();
+        times[times.len() / 2]
+    };
+    let [whole, narrower] = [Desk::start(6), Desk::start_with(6, BUSY)].map(median);
+    assert!(narrower < whole / 2, "{narrower:?} against {whole:?}");
+    (0..2).for_each(|seed| assert_serializable(&run_with_faults(Desk::start_with(seed, BUSY), seed)));
+}
+
+/// A makes each `change` in turn, and a write at C then reads that row. Returns how often it missed what A had just been answered.
+fn misses(lanes: &str, change: impl Fn(u64) -> (String, String)) -> usize {
+    let mut it = Sessions::start_on(Mix::quiet(plan_of(&FILE.replace("\"on\"", lanes))), "A", &["A"]);
+    let [writer, reader] = ["A", "C"].map(|port| it.open(port, 0));
+    it.ask(writer, "ALTER TABLE pools ADD berth integer DEFAULT 0");
+    it.ask(reader, "INSERT INTO pools VALUES ('C', 1, 0)");
+    it.ask(reader, BUSY);
+    let booking = "SELECT free, berth FROM pools WHERE owner = 'A' AND id = 1; UPDATE pools SET free = 1 WHERE owner = 'C' AND id = 1";
+    // With these, the late clock stands at its stops.
+    (0..8).for_each(|_| it.add_client("C", move |_| Some(format!("{BUSY}; {booking}"))));
+    it.pass(millis(1000));
+    let has_missed = |&round: &u64| {
+        let (assignment, row) = change(round);
+        assert_eq!(it.ask(writer, &format!("UPDATE pools SET {assignment} WHERE owner = 'A' AND id = 1")), "UPDATE 1");
+        let replies = it.ask(reader, booking);
+        assert!(replies.ends_with("UPDATE 1"), "{replies}");
+        !replies.contains(&row)
+    };
+    (1..20).filter(has_missed).count()
+}
+
+#[test]
+fn a_reader_of_a_busy_column_misses_only_changes_of_that_number_within_its_bounds() {
+    for lanes in ["\"on\"", "\"off\""] {
+        let count = |round| (format!("free = {round}"), format!("[{round},0]"));
+        let sell_out = |round| (format!("free = {}", round % 2), format!("[{},0]", round % 2));
+        let replan = |round| (format!("berth = {round}"), format!("[0,{round}]"));
+        assert!(misses(lanes, count) > 0, "it has waited for every change");
+        assert_eq!([misses(lanes, sell_out), misses(lanes, replan)], [0, 0]);
+        assert!(tidemark_sql::Mistake::AwaitNoSellOut.plant(|| misses(lanes, sell_out)) > 0);
+    }
 }

@@ -25,7 +25,7 @@ pub(in crate::leader) struct Sampler {
     commits: u32,
     report_at: Moment,
     has_news: bool,
-    /// The keys among the traffic's `needs` that transactions with counters have read.
+    /// The keys among the traffic's `needs` that transactions with counters have read, or that those with busy columns await.
     counted: BTreeSet<(TableId, Summary)>,
 }
 
@@ -37,7 +37,7 @@ pub(in crate::leader) struct News<'a> {
 }
 
 impl News<'_> {
-    /// What transactions with counters have needed of other sites' rows.
+    /// What transactions with counters or busy columns have needed of other sites' rows.
     pub fn needs_of_counters(&self) -> impl Iterator<Item = (TableId, &Summary)> {
         self.counted.iter().filter_map(|key| Some((key.0, self.traffic.needs.get(key)?)))
     }
@@ -116,6 +116,13 @@ impl Sampler {
                     self.has_news |= self.counted.insert((fragment.table, pattern.clone()));
                 }
                 self.traffic.needs.entry((fragment.table, pattern)).or_default().widen(summary);
+            }
+            if let Some(awaited) = read.summary.and_then(Summary::awaited)
+                && self.traffic.needs.len() < LISTED_MAX
+            {
+                let key = (fragment.table, awaited.pattern());
+                self.has_news |= self.counted.insert(key.clone());
+                self.traffic.needs.entry(key).or_default().widen(&awaited);
             }
             for &writer in placement.writers(fragment.owner).iter().filter(|&&writer| writer != site) {
                 let known = remote.entry((fragment.table, pattern.clone())).or_insert((writer, false, false));
