@@ -28,6 +28,7 @@ mod scope;
 mod scratch;
 mod summary;
 mod time;
+mod waited_read;
 
 pub use access::{
     Access, CatalogUses, Change, Changes, Direction, Executor, Fate, FunctionUses, Operation, Page, RequestRecord, Row,
@@ -56,3 +57,4 @@ pub use scope::Scope;
 pub use scratch::Scratch;
 pub use summary::{Detail, Summary};
 pub use time::{Moment, Tick};
+pub use waited_read::{Obstacle, WaitedRead};

@@ -74,4 +74,4 @@ pub use tidemark_wire::message::Keepsake;
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;
 pub use tuning::{ClockTuning, LeaseTuning, Limits, Sizes, Timeouts, Tuning, Upkeep};
-pub use waits::{Trace, Wait, Waits};
+pub use waits::{LedWait, Trace, Wait, Waits};

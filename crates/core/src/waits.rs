@@ -3,17 +3,24 @@
 //! A request's own node knows only that the leader has it. So each node reports its half, and a [`Trace`] joins them.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Position, SiteId};
+use tidemark_base::{Position, SiteId, WaitedRead};
 use tidemark_wire::client::Ticket;
 
 #[derive(Default)]
 pub struct Waits {
     /// This node's requests, with what it knows by itself.
     pub own: Vec<(Ticket, Wait, Option<Trace>)>,
-    /// If it leads: every member's requests, with the sites that they wait for.
-    pub led: Vec<(Trace, Wait, Vec<SiteId>)>,
+    /// If it leads: every member's requests.
+    pub led: Vec<LedWait>,
     /// This node's requests that run at other sites.
     pub forwarded: Vec<(Ticket, SiteId)>,
+}
+
+pub struct LedWait {
+    pub trace: Trace,
+    pub wait: Wait,
+    pub sites: Vec<SiteId>,
+    pub read: Option<WaitedRead>,
 }
 
 /// How the leader knows a request.

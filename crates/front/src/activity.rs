@@ -83,7 +83,12 @@ impl Connections {
         let event = |wait: Wait, sites: &[SiteId]| {
             let sites = sites.iter().filter(|&&site| placement.has_site(site)).map(|&site| placement.site_name(site));
             let ((kind, name), sites) = (wait.names(), BTreeSet::from_iter(sites));
-            WaitEvent { kind: kind.into(), name: name.into(), sites: sites.into_iter().map(Into::into).collect() }
+            WaitEvent {
+                kind: kind.into(),
+                name: name.into(),
+                sites: sites.into_iter().map(Into::into).collect(),
+                read: None,
+            }
         };
         let requests = FxHashMap::from_iter(waits.own.into_iter().map(|(ticket, wait, trace)| (ticket, (wait, trace))));
         let forwarded = FxHashMap::from_iter(waits.forwarded);
@@ -121,7 +126,7 @@ impl Connections {
             };
             (client, trace)
         });
-        let led = waits.led.iter().map(|(trace, wait, sites)| (*trace, event(*wait, sites)));
+        let led = waits.led.into_iter().map(|it| (it.trace, WaitEvent { read: it.read, ..event(it.wait, &it.sites) }));
         NodeReport { clients: clients.collect(), led: led.collect(), ..NodeReport::default() }
     }
 

@@ -373,8 +373,8 @@ impl Host for Connection {
         self.ledger.begin(&self.registration, calls, settings, &plan.settings);
     }
 
-    fn note_ran(&mut self, ran: &Ran, plan: &Plan) {
-        self.ledger.end(&self.registration, ran, &self.front.registry.statements, &plan.settings);
+    fn note_ran(&mut self, ran: &Ran) {
+        self.ledger.end(&self.registration, ran, &self.front.registry.statements);
     }
 
     fn note_transaction_over(&mut self) {

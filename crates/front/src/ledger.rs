@@ -86,8 +86,8 @@ impl Ledger {
         }
     }
 
-    pub fn end(&mut self, by: &Registration, ran: &Ran, statements: &Statements, cluster: &ClusterSettings) {
-        let Ran { answers, error, standing, position, ran_at, wait, settings } = *ran;
+    pub fn end(&mut self, by: &Registration, ran: &Ran, statements: &Statements) {
+        let Ran { answers, error, standing, position, ran_at, wait, is_slow, ref waited_read } = *ran;
         let failure = error.map(Fate::of_error);
         // An error is that of the first call without an answer. If all have one, it is COMMIT's, and the last takes the blame.
         // With none at all, any of them may be the cause, or have taken effect.
@@ -95,7 +95,6 @@ impl Ledger {
         let concerns_all = answers.is_empty() && failure != Some(Fate::Failed);
         let count = if concerns_all { usize::MAX } else { failed_from.saturating_add(1) }.min(self.running.len());
         let share = wait / count.max(1) as u32;
-        let is_slow = settings.logged_duration.includes(wait) || cluster.log_min_duration_statement.includes(wait);
         let outcome = match standing {
             Standing::Open => "open",
             Standing::Committed => "committed",
@@ -121,6 +120,7 @@ impl Ledger {
             let sqlstate = || error.filter(|_| fate != Fate::Succeeded).map(tracing::field::display);
             if is_slow {
                 let (duration_ms, statement) = (wait.as_micros() as f64 / 1e3, outline::for_log(&statement.text));
+                let (waited_to_read, hint) = waited_read.as_ref().map(|it| (&it.read, &it.hint)).unzip();
                 log!(
                     STATEMENT_LOG,
                     by,
@@ -128,6 +128,8 @@ impl Ledger {
                     ran_at,
                     together = count,
                     sqlstate = sqlstate(),
+                    waited_to_read,
+                    hint,
                     statement,
                     "duration"
                 );

@@ -132,7 +132,7 @@ pub trait Host {
     /// These three let it account for each statement. The `calls` are about to run; if there are none, a COMMIT is.
     fn note_running(&mut self, _calls: &[Call], _: &Settings, _: &Plan) {}
 
-    fn note_ran(&mut self, _: &Ran, _: &Plan) {}
+    fn note_ran(&mut self, _: &Ran) {}
 
     fn note_transaction_over(&mut self) {}
 }

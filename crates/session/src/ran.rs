@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tidemark_base::{Placement, Position};
 use tidemark_executor::Answer;
+use tidemark_sql::WaitInWords;
 use tidemark_value::{SqlError, SqlState, sqlstate};
 
-use crate::settings::Settings;
 use crate::transaction::Results;
 
 pub struct Ran<'a> {
@@ -18,7 +18,9 @@ pub struct Ran<'a> {
     /// The other site to which it was forwarded.
     pub ran_at: Option<&'a str>,
     pub wait: Duration,
-    pub settings: &'a Settings,
+    /// Whether it took long enough for the slow log. Only then is there any `waited_read`.
+    pub is_slow: bool,
+    pub waited_read: Option<WaitInWords>,
 }
 
 /// Where a transaction stands after a run.
@@ -36,7 +38,7 @@ impl<'a> Ran<'a> {
         (results, error): (Option<&'a Results>, Option<&SqlError>),
         (goes_on, commits): (bool, bool),
         wait: Duration,
-        (settings, placement): (&'a Settings, &'a Placement),
+        placement: &'a Placement,
     ) -> Self {
         let standing = match error {
             // A function can raise any code, but only with a context.
@@ -49,6 +51,7 @@ impl<'a> Ran<'a> {
         };
         let (answers, position) = (results.map_or(&[][..], |it| &it.answers), results.map(|it| it.receipt.position));
         let ran_at = results.and_then(|it| it.receipt.ran_at).map(|site| placement.site_name(site));
-        Self { answers, error: error.map(|error| error.code), standing, position, ran_at, wait, settings }
+        let error = error.map(|error| error.code);
+        Self { answers, error, standing, position, ran_at, wait, is_slow: false, waited_read: None }
     }
 }

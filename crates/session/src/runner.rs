@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, MemoryPool, Moment, Position, Reservation, Stop, Workload, encoding};
+use tidemark_base::{Access, MemoryPool, Moment, Position, Reservation, Stop, WaitedRead, Workload, encoding};
 use tidemark_core::{
     Awaited, Budget, Finished, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender,
     View, Wait,
 };
 use tidemark_executor::{End, Identity, Program, Report, RequestId, grantee_of, rights_of};
-use tidemark_sql::{Description, Error, LastValues, Validation};
+use tidemark_sql::{Description, Error, LastValues, Validation, WaitInWords};
 use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
@@ -64,6 +64,8 @@ pub struct Runner<H: Host> {
     trips: crate::forwarding::Trips,
     /// Of the unique indexes that the open transaction makes.
     validations: Validations<H::Lease>,
+    /// The read for which the statement under way has waited at the leader.
+    waited_read: Option<Box<WaitedRead>>,
     /// The limit of the last statement, if that has failed.
     failed_under: Option<TimeLimit>,
     /// Of earlier transactions' indexes that were not yet cleared away when their statements' time ran out.
@@ -99,6 +101,7 @@ impl<H: Host> Runner<H> {
             validations,
             trips: Default::default(),
             failed_under: None,
+            waited_read: None,
             ending_leases: Vec::new(),
         }
     }
@@ -398,7 +401,17 @@ impl<H: Host> Runner<H> {
 
     pub async fn submit(&mut self, mut request: Request, limit: TimeLimit) -> Submission {
         (request.timeout, request.sender) = (limit.left(self.host.now()), self.sender);
-        self.host.submit(request).await
+        let mut submission = self.host.submit(request).await;
+        if let Outcome::Finished(Finished { waited_read: read @ Some(_), .. }) = &mut submission.outcome {
+            self.waited_read = read.take();
+        }
+        submission
+    }
+
+    /// Puts it into words only if it `is_wanted`.
+    pub fn take_waited_read(&mut self, is_wanted: bool) -> Option<WaitInWords> {
+        let read = self.waited_read.take().filter(|_| is_wanted)?;
+        self.peek(|access| tidemark_sql::explain_wait(&read, access).ok())??
     }
 
     /// A position at or after all that the site has acknowledged.

@@ -97,6 +97,8 @@ pub struct WaitEvent {
     pub name: String,
     #[n(2)]
     pub sites: Vec<String>,
+    #[n(3)]
+    pub read: Option<tidemark_base::WaitedRead>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

@@ -11,12 +11,13 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Access, Detail, Format, adapter};
-use tidemark_value::{Type, Value};
+use tidemark_base::{Access, Detail, Format, Summary, adapter};
+use tidemark_value::{Cast, Type, Value};
 
 use crate::catalog::{Table, full_name, identifiers, quoted, split_name};
 use crate::compile::spend_on_statement;
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
+use crate::plan::Comparison;
 use crate::setting::COUNTERS;
 use crate::syntax::parse_expression;
 use crate::syntax::tree::Expr;
@@ -104,6 +105,10 @@ pub fn name_for(table: &Table, column: usize) -> Option<String> {
     obstacle(table, column).is_none().then(|| parse(COUNTERS, &name).ok())?
 }
 
+pub fn has_limit(table: &Table, column: usize, access: &mut dyn Access) -> Result<bool> {
+    Ok(Limits::of(table, access)?.iter().any(|limit| limit.column == column))
+}
+
 fn eligible_column(setting: &str, table: &Table, name: &str, access: &dyn Access) -> Checked<usize> {
     if access.format() < Format::TWELVE {
         let hint = "Run `tidemark upgrade` once every node has this release.";
@@ -140,7 +145,24 @@ pub fn is_number(of: Type) -> bool {
     of.is_integer() || of == Type::Numeric
 }
 
+/// As [`Comparison::keep_enough`], for a numeric too. Its clamp has the `value` strictly inside.
+pub(crate) fn keep_enough(summary: &mut Summary, stored_as: u16, comparison: Comparison, value: &Value) {
+    let around = || {
+        let nearest = Cast::explicit(Type::Numeric, Type::Int8).ok()?.apply(value.clone()).ok()?.as_int()?;
+        Some(Detail::Clamped { low: nearest.checked_sub(1)?, high: nearest.checked_add(1)? })
+    };
+    match value {
+        Value::Numeric(_) => summary.keep(stored_as, around().unwrap_or(Detail::Whole)),
+        _ => comparison.keep_enough(summary, stored_as, value),
+    }
+}
+
 impl Counter {
+    /// `summary`, with only the bound of this counter, which has this number in the stored row.
+    pub fn in_place_of_whole(self, summary: &Summary, stored_as: u16) -> Summary {
+        summary.columns().filter(|kept| kept.0 != stored_as).chain([(stored_as, self.detail)]).collect()
+    }
+
     /// Unless it is `given`, the bound is the highest floor that a check sets, or else the lowest ceiling, or else zero.
     fn new(table: &Table, column: usize, given: Option<i64>, access: &mut dyn Access) -> Result<Self> {
         let all = Limits::of(table, access)?;

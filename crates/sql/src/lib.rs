@@ -48,6 +48,7 @@ mod survey;
 mod syntax;
 mod system;
 mod validation;
+mod waited_read;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced, written_name};
@@ -78,3 +79,4 @@ pub use syntax::request_id::request_id_in;
 pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, needs_block, split, split_paying};
 pub use system::DATABASE_NAME;
 pub use validation::{Finding, Validation, ValidationStep};
+pub use waited_read::{WaitInWords, explain_wait};

@@ -88,6 +88,6 @@ fn has_fragment(table: &Table, fragment: Fragment) -> bool {
     table.id == fragment.table || table.indexes.iter().any(|index| index.id == fragment.table)
 }
 
-fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {
+pub fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {
     Catalog::new(access).tables().ok()?.into_iter().find(|table| has_fragment(table, fragment))
 }

@@ -142,6 +142,30 @@ fn a_node_without_its_majority_answers_and_names_those_that_it_could_not_ask() {
 }
 
 #[test]
+fn top_and_the_slow_log_name_the_read_that_a_booking_waits_for() {
+    let cluster = Cluster::start(
+        "sites = { A = 1, B = 1 }\nlinks = { A = { B = 300 } }\ncopies = { sailings = { A = ['B'], B = ['A'] } }\n\
+         settings = { lanes = 'on', late_tables = ['sailings'], log_min_duration_statement = 20 }",
+        "CREATE TABLE sailings (port text, voyage integer, free integer CHECK (free >= 0), PRIMARY KEY (port, voyage))",
+    );
+    for site in ["A", "B"] {
+        cluster.await_rows(site, &format!("INSERT INTO sailings VALUES ('{site}', 1, 9) ON CONFLICT DO NOTHING"), "");
+    }
+    let mut desk = Wire::connect(&cluster.dsn("A-1"));
+    let book_and_look = || {
+        let partner = "SELECT free FROM sailings WHERE port = 'B' AND voyage = 1";
+        desk.query(&format!("UPDATE sailings SET free = ({partner}) WHERE port = 'A' AND voyage = 1")).send();
+        let seen = cluster.run("top --site A");
+        desk.replies();
+        seen
+    };
+    let names_it =
+        |text: &String| text.contains("sailings of B: it needs free") && text.contains("counters = 'sailings.free'");
+    assert!(eventually(book_and_look, names_it).contains("1 waiting to read sailings of B"));
+    eventually(|| std::fs::read_to_string(cluster.path("data/logs/A-1.log")).unwrap(), names_it);
+}
+
+#[test]
 fn a_wait_names_the_site_that_it_is_for() {
     let cluster = start(THREE_SITES);
     let ((mut writer, writer_pid), (mut reader, reader_pid)) =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, OwnerId, Position, Rank, SiteId, Stop, Summary, Tick, adapter};
+use tidemark_base::{Fragment, OwnerId, Position, Rank, SiteId, Stop, Summary, Tick, WaitedRead, adapter};
 
 /// The driver's name for a request. It must not repeat while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -239,6 +239,8 @@ pub struct Finished {
     /// For [`Reliance::may_read_more`]: the copies that the position may be too old for, each with a writer that has not answered.
     #[n(10)]
     pub unconfirmed: Option<Vec<(OwnerId, SiteId)>>,
+    #[n(11)]
+    pub waited_read: Option<Box<WaitedRead>>,
     /// Set by the gateway if only single nodes or copies of the `absent` sites lack it.
     #[cbor(skip)]
     pub is_at_each_site: bool,

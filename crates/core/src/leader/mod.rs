@@ -560,7 +560,7 @@ impl Leader {
         self.contacts.answers(now)
     }
 
-    pub fn waits(&self) -> Vec<(crate::Trace, crate::Wait, Vec<SiteId>)> {
+    pub fn waits(&self) -> Vec<crate::LedWait> {
         self.scheduler.waits(&self.clocks)
     }
 

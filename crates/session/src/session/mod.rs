@@ -619,13 +619,13 @@ impl<H: Host> Session<H> {
         }
         let goes_on = self.block.transaction.is_some() || self.block.spare.is_some() && ending == Ending::StayOpen;
         let (standing, wait) = ((goes_on, ending == Ending::Commit), self.host().now().since(limit.began));
-        let ran = Ran::new(
-            (results.as_ref(), error.as_ref()),
-            standing,
-            wait,
-            (&self.settings, &self.runner.location.plan.placement),
-        );
-        self.runner.host.note_ran(&ran, &self.runner.location.plan);
+        let limits = [self.settings.logged_duration, self.runner.location.plan.settings.log_min_duration_statement];
+        let is_slow = limits.iter().any(|limit| limit.includes(wait));
+        // A forwarded write has waited by another site's lanes.
+        let ran_here = results.as_ref().is_none_or(|it| it.receipt.ran_at.is_none());
+        let waited_read = self.runner.take_waited_read(is_slow && ran_here);
+        let ran = Ran::new((results.as_ref(), error.as_ref()), standing, wait, &self.runner.location.plan.placement);
+        self.runner.host.note_ran(&Ran { is_slow, waited_read, ..ran });
         self.reply(results, error.as_mut(), ending).await;
         self.release_undone_locks();
         error.map_or(Ok(()), Err)

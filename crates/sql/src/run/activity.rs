@@ -1,5 +1,6 @@
 //! Runs the views and functions on a site's connections and statements, with PostgreSQL's rights. See [`crate::activity`].
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 
 use tidemark_base::TableId;
@@ -46,9 +47,16 @@ impl<'run> Machine<'run> {
                 return Ok(());
             }
         }
+        let mut reads = BTreeMap::new();
         for client in &listing.clients {
+            let read = client.wait.as_ref().and_then(|wait| wait.read.as_ref());
+            if let Some(Entry::Vacant(place)) = read.map(|read| reads.entry(read)) {
+                let words = crate::explain_wait(place.key(), self.access)?;
+                place.insert(words);
+            }
+            let read = read.and_then(|read| reads[read].as_ref());
             let Standing { role_oid, has_its_rights, .. } = self.standing_towards(&client.user, client.role)?;
-            let mut row = client_row(client, role_oid, has_its_rights || self.acts_as_administrator());
+            let mut row = client_row(client, role_oid, has_its_rights || self.acts_as_administrator(), read);
             if !offer(self, &mut row)? {
                 return Ok(());
             }

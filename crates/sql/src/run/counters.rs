@@ -16,7 +16,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Access, Detail, Fragment, Summary, encoding};
+use tidemark_base::{Access, Fragment, Summary, encoding};
 use tidemark_value::{Cast, CastContext, Numeric, Type, Value};
 
 use super::Machine;
@@ -97,13 +97,9 @@ impl Machine<'_> {
     ) -> Result<Option<Summary>> {
         let mut relied_on = None;
         for (counter, used) in counters.iter().filter_map(|it| Some((it, scan.number(it.column)?))) {
-            let others = relied_on.as_ref().unwrap_or(summary).columns().filter(|it| it.0 != used.stored_as);
-            let mut narrower = Summary::from_iter(others.chain([(used.stored_as, counter.detail)]));
+            let mut narrower = counter.in_place_of_whole(relied_on.as_ref().unwrap_or(summary), used.stored_as);
             for (comparison, other) in self.comparisons(used)? {
-                match other {
-                    Value::Numeric(_) => narrower.keep(used.stored_as, around(&other).unwrap_or(Detail::Whole)),
-                    _ => comparison.keep_enough(&mut narrower, used.stored_as, &other),
-                }
+                counters::keep_enough(&mut narrower, used.stored_as, comparison, &other);
             }
             relied_on = Some(narrower);
         }
@@ -325,12 +321,6 @@ fn is_on_same_side(one: &Value, other: &Value, bound: i64) -> bool {
         }
     };
     side(one).is_some_and(|side_of_one| side(other) == Some(side_of_one))
-}
-
-/// A clamp with a numeric `value` strictly inside.
-fn around(value: &Value) -> Option<Detail> {
-    let nearest = Cast::explicit(Type::Numeric, Type::Int8).ok()?.apply(value.clone()).ok()?.as_int()?;
-    Some(Detail::Clamped { low: nearest.checked_sub(1)?, high: nearest.checked_add(1)? })
 }
 
 fn add(one: &Value, other: &Value) -> Option<Value> {

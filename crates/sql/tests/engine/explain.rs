@@ -165,4 +165,22 @@ fn it_names_the_lane_and_what_keeps_a_write_from_being_local() {
         assert_eq!(verdict.join("; "), expected, "{statement}");
         assert_eq!(hints.len(), usize::from(expected.starts_with("Lane: late;")), "{statement}");
     }
+    check_query_of_a_block(&mut database);
+}
+
+fn check_query_of_a_block(database: &mut Database) {
+    let read = "EXPLAIN SELECT free FROM sailings WHERE port = 'NLRTM'";
+    let plan = database.answer(read);
+    for words in
+        ["In a transaction that writes:", "it needs free, and the summary has", "tidemark.counters = 'sailings.free'"]
+    {
+        assert!(plan.contains(words), "{plan}");
+    }
+    database.settings.push((tidemark_sql::setting::COUNTERS.to_owned(), "sailings.free".to_owned()));
+    assert!(database.answer(read).contains("it needs free between -1 and 1"));
+    database.run("ALTER TABLE sailings ADD CHECK (free >= 0) NOT VALID").unwrap();
+    assert!(database.answer(read).contains("it needs free between -1 and 1"), "older rows may be below");
+    let promised = Summary::from_iter([(1, Detail::Clamped { low: -1, high: 1 })]);
+    database.memory.lanes.insert(2, LaneTerms::Late(Some(promised)));
+    assert!(!database.answer(read).contains("In a transaction"));
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Tick};
+use tidemark_base::{Fragment, Lane, Moment, Obstacle, Position, SiteId, Tick, WaitedRead};
 use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::promises::Sites;
 
@@ -98,6 +98,7 @@ pub(in crate::leader) struct Transaction {
     /// The incomplete copy that it is waiting for, if that is what it is waiting for.
     pub limit: Option<Limit>,
     pub waited_for: Vec<SiteId>,
+    pub waited_read: Option<Box<WaitedRead>>,
     state: State,
 }
 
@@ -118,6 +119,11 @@ pub(in crate::leader) enum State {
 impl Transaction {
     pub fn new((now, clock): (Moment, Tick), origin: Origin, forwarded: Forwarded, is_prefetched: bool) -> Self {
         let Forwarded { request, began, time_left, .. } = forwarded;
+        // A block asks for a window because of a read that it has yet to make.
+        let coming = request.window.as_ref().and(request.reliance.as_ref()).and_then(|it| it.reads.iter().next());
+        let waited_read = coming.map(|(fragment, needed)| {
+            Box::new(WaitedRead { fragment, needed: needed.cloned(), obstacle: Obstacle::Mark })
+        });
         Self {
             origin,
             program: request.program,
@@ -160,6 +166,7 @@ impl Transaction {
             early_writes: SmallVec::new(),
             limit: None,
             waited_for: Vec::new(),
+            waited_read,
             state: if is_prefetched { State::Prefetching } else { State::Queued },
         }
     }

@@ -98,6 +98,7 @@ fn a_value_that_is_written_back_counts_as_a_difference_however_it_is_sent() {
         "UPDATE sailings SET ship = 'Gannet' #; UPDATE sailings SET free = 49 #",
         "UPDATE sailings SET free = v FROM (VALUES (1, 49)) AS given (id, v) WHERE port = 'A' AND voyage = id",
         "INSERT INTO sailings VALUES ('A', 1, '', 49) ON CONFLICT (port, voyage) DO UPDATE SET free = excluded.free",
+        "MERGE INTO sailings USING (VALUES (1, 49)) AS given (id, v) ON port = 'A' AND voyage = id WHEN MATCHED THEN UPDATE SET free = v",
         "DO $$ BEGIN UPDATE sailings SET free = 49 #; END $$",
         "WITH sold AS (UPDATE sailings SET free = 49 # RETURNING 1) SELECT count(*) FROM sold",
     ] {

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_base::{Detail, Fragment, LaneTerms, Mode, OwnerId, Summary};
 
 use super::Explainer;
-use crate::catalog::Table;
 use crate::error::Result;
 use crate::plan::{Change, Conflict, Needs, Scan, Slot, Write, WriteKind};
+use crate::setting::{COUNTERS, changed};
+use crate::waited_read::{ONE_LANE_ADVICE, advice, describe, list, name, shortfall, uncovered};
 
 /// What the reads and writes that have been shown so far mean for the whole statement.
 #[derive(Default)]
@@ -25,22 +26,22 @@ pub struct Findings {
     /// The row of an UPDATE or DELETE whose scan is yet to be shown.
     pub written_row: Option<Slot>,
     /// Each cause of a wait, with the advice for it.
-    waits: Vec<(String, &'static str)>,
+    waits: Vec<(String, String)>,
+    /// Whether one of those is for a turn.
+    takes_turn: bool,
 }
 
-const READ_ADVICE: &str = "Select fewer columns, or only compare an integer with a value, by the primary key.";
-const ONE_LANE_ADVICE: &str =
-    "Two lanes may make it local: see `lanes` in the cluster file. A report copy needs no fence.";
 const SUMMARY_ADVICE: &str =
     "Have the queries that read this table at other sites use fewer columns, or only compare them.";
 
 impl Explainer<'_, '_, '_> {
     /// `owners` are those whose rows the scan may read. Unless they are `exact`, it may read only some.
-    pub fn note_read(&mut self, scan: &Scan, owners: &BTreeSet<OwnerId>, exact: bool) {
+    pub fn note_read(&mut self, scan: &Scan, owners: &BTreeSet<OwnerId>, exact: bool) -> Result {
+        let counted = self.needs_with_counters(scan)?;
         let (access, table) = (&*self.machine.access, &*scan.table);
         let is_written = self.findings.written_row.take_if(|row| *row == scan.row).is_some();
         // Owners with the same summary share a line.
-        let mut late = BTreeMap::<Option<Summary>, BTreeSet<&str>>::new();
+        let mut late = BTreeMap::<(Option<Summary>, bool), (BTreeSet<String>, bool)>::new();
         // With one lane, the owners whose rows another site fences here before it writes them.
         let mut fenced = BTreeSet::new();
         let mut touches_late = false;
@@ -60,7 +61,11 @@ impl Explainer<'_, '_, '_> {
                 let Some(LaneTerms::Late(summary)) = terms else { continue };
                 touches_late = true;
                 if writer != access.site() {
-                    late.entry(summary).or_default().insert(access.placement().owner_name(owner));
+                    // A group's row is read exactly, whatever the counters.
+                    let is_copy = !holding.is_writable();
+                    let (owners, has_copy) = late.entry((summary, is_copy && counted.is_some())).or_default();
+                    *has_copy |= is_copy;
+                    owners.insert(access.placement().owner_name(owner).to_owned());
                 }
             }
         }
@@ -73,13 +78,36 @@ impl Explainer<'_, '_, '_> {
             );
             self.findings.add_wait(cause, ONE_LANE_ADVICE);
         }
-        for (promised, owners) in late {
-            let Some((is_certain, reason)) = excess(scan, promised.as_ref()) else { continue };
+        for ((promised, is_counted), (owners, has_copy)) in late {
+            let needs = if is_counted { counted.as_ref() } else { scan.needs.as_deref() };
+            let Some((is_certain, reason)) = excess(scan, needs, promised.as_ref()) else { continue };
+            let whole = needs.filter(|_| has_copy).map(|it| it.fixed.clone()).unwrap_or_default();
+            let advice = advice(table, &whole, promised.as_ref(), self.machine.access)?;
             let verb = if is_certain && exact { "Waits" } else { "May wait" };
             let owners = Vec::from_iter(owners).join(", ");
-            self.findings
-                .add_wait(format!("{verb} for a turn, to read {} of {owners}: {reason}", table.name), READ_ADVICE);
+            self.findings.add_wait(format!("{verb} for a turn, to read {} of {owners}: {reason}", table.name), &advice);
+            self.findings.takes_turn = true;
         }
+        Ok(())
+    }
+
+    /// What `scan` needs of a copy, if its table has counters.
+    fn needs_with_counters(&mut self, scan: &Scan) -> Result<Option<Needs>> {
+        let Some(mut needs) = scan.needs.as_deref().cloned() else { return Ok(None) };
+        let setting = changed(self.machine.context.session.settings.as_deref(), COUNTERS).unwrap_or_default();
+        let mut has_any = false;
+        for counter in crate::counters::of_table(COUNTERS, setting, &scan.table, self.machine.access)? {
+            has_any = true;
+            let Some(used) = scan.number(counter.column) else { continue };
+            needs.fixed = counter.in_place_of_whole(&needs.fixed, used.stored_as);
+            for (comparison, other) in &used.compared {
+                match other.as_constant() {
+                    Some(value) => crate::counters::keep_enough(&mut needs.fixed, used.stored_as, *comparison, value),
+                    None => needs.compared.push((used.stored_as, *comparison, other.clone())),
+                }
+            }
+        }
+        Ok(has_any.then_some(needs))
     }
 
     pub fn note_write(&mut self, write: &Write, owner: OwnerId) {
@@ -107,15 +135,19 @@ impl Explainer<'_, '_, '_> {
         }
     }
 
-    /// Closes the plan of a statement that writes. One that only reads runs in no lane.
+    /// Closes the plan of a statement. One that only reads runs in no lane, but a block that writes would wait for it.
     pub fn show_lane(&mut self) -> Result {
-        let Findings { touches_late, writes_early, writes_late, writes_in_only_lane, mut waits, .. } =
+        let Findings { touches_late, writes_early, writes_late, writes_in_only_lane, mut waits, takes_turn, .. } =
             std::mem::take(&mut self.findings);
         if writes_in_only_lane {
-            return self.show_waits("the only one", waits);
+            return self.show_lane_and_waits("the only one", waits);
         }
         let early = Vec::from_iter(writes_early).join(", ");
         if early.is_empty() && !writes_late {
+            if takes_turn {
+                self.detail("In a transaction that writes:".to_owned())?;
+                self.show_waits(waits)?;
+            }
             return Ok(());
         }
         if !touches_late {
@@ -125,13 +157,17 @@ impl Explainer<'_, '_, '_> {
         }
         if !early.is_empty() {
             let cause = format!("Waits for a fence, to write {early} in the early lane along with late rows");
-            waits.push((cause, "Write the early rows in a transaction of their own."));
+            waits.push((cause, "Write the early rows in a transaction of their own.".to_owned()));
         }
-        self.show_waits("late", waits)
+        self.show_lane_and_waits("late", waits)
     }
 
-    fn show_waits(&mut self, lane: &str, waits: Vec<(String, &str)>) -> Result {
+    fn show_lane_and_waits(&mut self, lane: &str, waits: Vec<(String, String)>) -> Result {
         self.detail(format!("Lane: {lane}{}", if waits.is_empty() { ", and local" } else { "" }))?;
+        self.show_waits(waits)
+    }
+
+    fn show_waits(&mut self, waits: Vec<(String, String)>) -> Result {
         let mut waits = waits.into_iter().peekable();
         while let Some((cause, advice)) = waits.next() {
             self.detail(format!("  {cause}"))?;
@@ -144,42 +180,30 @@ impl Explainer<'_, '_, '_> {
 }
 
 impl Findings {
-    fn add_wait(&mut self, cause: String, advice: &'static str) {
+    fn add_wait(&mut self, cause: String, advice: &str) {
         if !self.waits.iter().any(|(known, _)| *known == cause) {
-            self.waits.push((cause, advice));
+            self.waits.push((cause, advice.to_owned()));
         }
     }
 }
 
-/// What a scan needs beyond the `promised` summary, after whether it needs that in every run.
-fn excess(scan: &Scan, promised: Option<&Summary>) -> Option<(bool, String)> {
-    let Some(Needs { fixed, compared }) = scan.needs.as_deref() else {
+/// What a scan `needs` beyond the `promised` summary, after whether it needs that in every run.
+fn excess(scan: &Scan, needs: Option<&Needs>, promised: Option<&Summary>) -> Option<(bool, String)> {
+    let Some(Needs { fixed, compared }) = needs else {
         let why =
             if scan.index.is_some() { "it goes through an index" } else { "it writes or locks them, or uses _version" };
         return Some((true, format!("it needs whole rows, as {why}")));
     };
-    let Some(promised) = promised else { return Some((true, "no summary has been promised".to_owned())) };
-    let kept = |column: u16| promised.columns().find(|(kept, _)| *kept == column).map(|(_, detail)| detail);
-    let uncovered = fixed.columns().filter(|&needed| !promised.covers(&Summary::from_iter([needed])));
-    let mut needed: BTreeSet<_> = uncovered.map(|needed| describe(&scan.table, needed)).collect();
-    needed.extend(
-        compared
-            .iter()
-            .filter(|(column, ..)| kept(*column).is_none())
-            .map(|(column, ..)| name(&scan.table, *column).to_owned()),
-    );
-    let has = list(promised.columns().map(|kept| describe(&scan.table, kept)));
-    if !needed.is_empty() {
-        return Some((true, format!("it needs {}, and the summary has {has}", list(needed.into_iter()))));
-    }
+    let (table, mut needed) = (&*scan.table, uncovered(&scan.table, fixed, promised));
+    let kept = |column: u16| promised?.columns().find(|(kept, _)| *kept == column).map(|(_, detail)| detail);
+    let unkept = compared.iter().filter(|(column, ..)| kept(*column).is_none());
+    needed.extend(unkept.map(|(column, ..)| name(table, *column).to_owned()));
+    let Some(promised) = promised.filter(|_| needed.is_empty()) else {
+        return Some((true, shortfall(table, needed, promised)));
+    };
     let (column, ..) = compared.iter().find(|(column, ..)| kept(*column) != Some(Detail::Whole))?;
-    Some((
-        false,
-        format!(
-            "it compares {} with a value that may be outside the summary, which has {has}",
-            name(&scan.table, *column)
-        ),
-    ))
+    let (column, has) = (name(table, *column), list(promised.columns().map(|kept| describe(table, kept))));
+    Some((false, format!("it compares {column} with a value that may be outside the summary, which has {has}")))
 }
 
 /// When a write changes the summary of its row, if it ever does.
@@ -200,21 +224,4 @@ fn change_of_summary(write: &Write, summary: &Summary) -> Option<String> {
     };
     let changed: Vec<_> = summary.columns().filter(is_assigned).map(|kept| describe(&write.table, kept)).collect();
     (!changed.is_empty()).then(|| format!("if it changes {}", changed.join(" or ")))
-}
-
-/// `revision`, or `free between 0 and 1`.
-fn describe(table: &Table, (column, detail): (u16, Detail)) -> String {
-    match detail {
-        Detail::Whole => name(table, column).to_owned(),
-        Detail::Clamped { low, high } => format!("{} between {low} and {high}", name(table, column)),
-    }
-}
-
-/// Another site may know of a column that this statement's schema does not have yet.
-fn name(table: &Table, column: u16) -> &str {
-    table.stored.get(usize::from(column)).map_or("a newer column", |&column| &table.columns[column].name)
-}
-
-fn list(columns: impl Iterator<Item = String>) -> String {
-    Some(columns.collect::<Vec<_>>().join(", ")).filter(|list| !list.is_empty()).unwrap_or("only the keys".to_owned())
 }

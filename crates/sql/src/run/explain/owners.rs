@@ -22,7 +22,7 @@ struct Owners {
 impl Explainer<'_, '_, '_> {
     pub fn reads(&mut self, scan: &Scan) -> Result {
         let Owners { all, exact } = self.scanned(scan)?;
-        self.note_read(scan, &all, exact);
+        self.note_read(scan, &all, exact)?;
         let describe = |owner| {
             let mode = self.holding(&scan.table, owner).map_or("not held here", |holding| holding.mode.as_str());
             format!("{} ({mode})", self.machine.access.placement().owner_name(owner))

@@ -4,6 +4,7 @@
 use tidemark_value::{Timestamp, Value};
 
 use super::{Rows, SystemTable, array, row};
+use crate::WaitInWords;
 use crate::activity::Client;
 use crate::statistics::Statistics;
 use crate::system::objects::{DATABASE_NAME, FIRST_USER_OID};
@@ -15,7 +16,8 @@ pub(super) static TABLES: &[SystemTable] = &[
         columns: "datid:oid? datname:name pid:int4? leader_pid:int4? usesysid:oid? usename:name application_name:text \
         client_addr:inet client_hostname:text client_port:int4? backend_start:timestamptz xact_start:timestamptz \
         query_start:timestamptz state_change:timestamptz wait_event_type:text wait_event:text state:text \
-        backend_xid:oid? backend_xmin:oid? query_id:int8 query:text backend_type:text node:text wait_sites:_text",
+        backend_xid:oid? backend_xmin:oid? query_id:int8 query:text backend_type:text node:text wait_sites:_text \
+        wait_read:text wait_hint:text",
         rows: |_, _| {},
     },
     SystemTable {
@@ -43,7 +45,7 @@ pub(super) static TABLES: &[SystemTable] = &[
     },
 ];
 
-pub fn client_row(client: &Client, role_oid: Option<u32>, shows_all: bool) -> Vec<Value> {
+pub fn client_row(client: &Client, role_oid: Option<u32>, shows_all: bool, read: Option<&WaitInWords>) -> Vec<Value> {
     one_row(0, |rows| {
         row!(rows, datid: FIRST_USER_OID, datname: DATABASE_NAME, pid: client.process_id, usesysid: role_oid,
             usename: client.user.as_str(), application_name: client.application.as_str(), node: client.node.as_str(),
@@ -63,6 +65,8 @@ pub fn client_row(client: &Client, role_oid: Option<u32>, shows_all: bool) -> Ve
             ("wait_event_type", wait.map(|wait| wait.kind.as_str()).into()),
             ("wait_event", wait.map(|wait| wait.name.as_str()).into()),
             ("wait_sites", sites.map(|sites| array(sites.iter().map(String::as_str))).into()),
+            ("wait_read", read.map(|it| it.read.as_str()).into()),
+            ("wait_hint", read.map(|it| it.hint.as_str()).into()),
             ("state", client.state.as_str().into()),
             ("backend_type", "client backend".into()),
         ]);

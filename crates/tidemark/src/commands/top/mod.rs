@@ -4,7 +4,7 @@
 
 pub mod statements;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{anyhow, bail, ensure};
@@ -23,16 +23,19 @@ const NEXT_NODE_AFTER: Duration = Duration::from_millis(250);
 const SITE_TIME_MAX: Duration = Duration::from_secs(5);
 const SHOWN_MAX: usize = 40;
 const QUERY_LETTERS_MAX: usize = 80;
+const READS_MAX: usize = 5;
 const PAGE_LETTERS_MAX: usize = 300;
 
 const HEADING: [&str; 9] = ["pid", "node", "role", "from", "application", "state", "for", "waits for", "statement"];
 
+/// A node of an earlier release has no `wait_read`.
 const LIST: &str = "SELECT row_to_json(a) FROM (
     SELECT node, pid, usename, application_name, client_addr, state, wait_event_type, wait_event, wait_sites, query,
+        row_to_json(s) ->> 'wait_read' AS wait_read, row_to_json(s) ->> 'wait_hint' AS wait_hint,
         pg_blocking_pids(pid) AS blocked_by,
         extract(epoch FROM now() - CASE state WHEN 'active' THEN query_start ELSE coalesce(xact_start, state_change) END)
             AS seconds
-    FROM pg_stat_activity WHERE pid IS DISTINCT FROM pg_backend_pid()) a";
+    FROM pg_stat_activity s WHERE pid IS DISTINCT FROM pg_backend_pid()) a";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -89,6 +92,8 @@ struct Client {
     wait_event_type: Option<String>,
     wait_event: Option<String>,
     wait_sites: Option<Vec<String>>,
+    wait_read: Option<String>,
+    wait_hint: Option<String>,
     blocked_by: Option<Vec<i32>>,
     query: Option<String>,
 }
@@ -236,11 +241,25 @@ async fn query(roster: &Roster, site: &str, preferred: Option<&str>, sql: &str) 
 fn show(clients: &[Client], connected: usize, shows_all: bool) {
     let (rows_max, letters_max) = limits(shows_all);
     print_table(&HEADING, clients.iter().take(rows_max).map(|client| client.cells(letters_max).into()));
+    show_waited_reads(clients);
     let busy = clients.iter().filter(|client| !client.is_idle()).count();
     let rest = if clients.len().min(rows_max) < connected { " --all shows every one." } else { "" };
     say!("Connections: {busy} at work, {} idle.{rest}", connected - busy);
     if busy > 0 {
         say!("To stop one, add --cancel PID or --terminate PID.");
+    }
+}
+
+/// The reads that keep the most writes waiting.
+fn show_waited_reads(clients: &[Client]) {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for read in clients.iter().filter_map(|client| client.wait_read.as_ref().zip(client.wait_hint.as_ref())) {
+        *counts.entry(read).or_default() += 1;
+    }
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    for ((read, hint), count) in counts.into_iter().take(READS_MAX) {
+        say!("{count} waiting to read {}\n  Hint: {}", printable(read), printable(hint));
     }
 }
 

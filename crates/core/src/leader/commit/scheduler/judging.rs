@@ -98,6 +98,9 @@ impl Scheduler {
             }
             Err(decision) => decision,
         };
+        if matches!(decision, Decision::Wait(_)) {
+            super::waits::note_read(&self.context, env, it, &ran);
+        }
         // What a run read says nothing about an earlier position, so it is of no use after a move to the late lane.
         // Nor is it when a late run must be made afresh.
         let is_of_use = !matches!(decision, Decision::Again) || it.lane == Lane::Early;
@@ -204,6 +207,7 @@ impl Scheduler {
             position,
             lag: it.began.since(position.tick),
             waited_for,
+            waited_read: it.waited_read.take(),
             absent: absent.unwrap_or_default(),
             unconfirmed: Currency::unconfirmed(&self.context, env, it),
             is_at_each_site: false,

@@ -1,20 +1,58 @@
 //! Tells an operator what each transaction is waiting for.
 
-use tidemark_base::SiteId;
+use tidemark_base::{LayoutId, Mode, Obstacle, SiteId, WaitedRead};
 
 use super::Scheduler;
+use crate::context::Context;
+use crate::leader::commit::environment::Environment;
 use crate::leader::commit::transaction::{State, Transaction};
 use crate::leader::commit::waiting::{Blocker, TransactionId};
 use crate::leader::time::clocks::Clocks;
-use crate::{Trace, Wait};
+use crate::rules::Read;
+use crate::rules::fresh::covered_after;
+use crate::run::Ran;
+use crate::{LedWait, Trace, Wait};
+
+/// For a run that must wait: keeps the read that is to blame, if any is. A fence is by chance, so any other obstacle says more.
+pub(super) fn note_read(context: &Context, env: &Environment, it: &mut Transaction, ran: &Ran) {
+    if it.waited_read.as_ref().is_some_and(|read| read.obstacle == Obstacle::Mark) {
+        return;
+    }
+    let obstacle_to = |read: &Read| {
+        let fragment = Some(read.keys.fragment()).filter(|it| it.table.layout >= LayoutId::PRIVATE)?;
+        if let Some(limit) = ran.limit.filter(|limit| limit.fragment == fragment) {
+            return Some(if limit.fence.is_some() { Obstacle::Fence } else { Obstacle::Mark });
+        }
+        context
+            .holding(fragment)
+            .filter(|holding| ran.limit.is_none() && !holding.is_writable() && holding.mode != Mode::Report)?;
+        let assurance =
+            env.contacts.assurance_from(*context.placement().writers(fragment.owner).first()?, it.arrived)?;
+        covered_after(assurance, fragment.table, read.summary).is_none().then_some(Obstacle::NoCover)
+    };
+    // Of several reads of one fragment, the one that needs the most.
+    let reads = ran.reads.outline().filter_map(|read| Some((obstacle_to(&read)?, read)));
+    if let Some((obstacle, read)) = reads.max_by_key(|(_, read)| read.summary.is_none_or(|it| !it.only_clamps()))
+        && it.waited_read.as_ref().is_none_or(|known| known.obstacle < obstacle)
+    {
+        let (fragment, needed) = (read.keys.fragment(), read.summary.cloned());
+        it.waited_read = Some(Box::new(WaitedRead { fragment, needed, obstacle }));
+    }
+}
 
 impl Scheduler {
-    pub fn waits(&self, clocks: &Clocks) -> Vec<(Trace, Wait, Vec<SiteId>)> {
+    pub fn waits(&self, clocks: &Clocks) -> Vec<LedWait> {
         let open = self.transactions.iter().map(|(id, transaction)| {
             let (wait, sites) = self.wait_of(id, transaction, clocks);
-            (Trace::Open(transaction.origin.member, transaction.origin.sequence), wait, sites)
+            let trace = Trace::Open(transaction.origin.member, transaction.origin.sequence);
+            LedWait { trace, wait, sites, read: transaction.waited_read.as_deref().cloned() }
         });
-        let committed = self.spreading.awaited().map(|(at, sites)| (Trace::Committed(at), Wait::Holders, sites));
+        let committed = self.spreading.awaited().map(|(at, sites)| LedWait {
+            trace: Trace::Committed(at),
+            wait: Wait::Holders,
+            sites,
+            read: None,
+        });
         open.chain(committed).collect()
     }
 
