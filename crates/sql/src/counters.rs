@@ -132,6 +132,7 @@ fn obstacle(table: &Table, column: usize) -> Option<&'static str> {
     let mut generations = table.columns.iter().filter_map(|it| it.generation.as_ref());
     Some(match () {
         _ if !is_number(definition.of) => "it is no integer or numeric",
+        _ if definition.modifier.domain(definition.of).is_some() => "its type is a domain",
         _ if table.key.contains(&column) => "it is in the primary key",
         _ if table.indexes.iter().any(|index| index.rule.is_none() && index.uses(column)) => "an index uses it",
         _ if table.foreign_keys.iter().any(|key| key.columns.contains(&column)) => "it is in a foreign key",

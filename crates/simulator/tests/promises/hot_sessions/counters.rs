@@ -263,12 +263,13 @@ fn for_update_keeps_nobody_waiting_and_a_request_id_is_used_once() {
 #[test]
 fn what_cannot_be_a_counter_is_refused_and_so_is_a_setting_that_nobody_asked_for() {
     let mut desk = Desk::start();
+    desk.other("CREATE DOMAIN stock AS integer CHECK (VALUE >= 0)");
     desk.other(
-        "CREATE TABLE odd (port text, id integer, indexed integer, part integer, rate real, voyage integer, base integer,
+        "CREATE TABLE odd (port text, id integer, indexed integer, part integer, rate real, voyage integer, base integer, held stock,
            twice integer GENERATED ALWAYS AS (2 * base) STORED, PRIMARY KEY (port, id), FOREIGN KEY (port, voyage) REFERENCES sailings)",
     );
     desk.other("CREATE INDEX ON odd (indexed); CREATE INDEX ON odd (rate) WHERE part > 0; CREATE ROLE clerk");
-    for column in ["id", "indexed", "part", "rate", "voyage", "base", "twice", "missing"] {
+    for column in ["id", "indexed", "part", "rate", "voyage", "base", "twice", "held", "missing"] {
         let code = if column == "missing" { "42703" } else { "0A000" };
         let query = format!("BEGIN; SET LOCAL tidemark.counters = 'odd.{column}'; SELECT * FROM odd WHERE port = 'A'");
         desk.check(&query, &format!("BEGIN; SET; !{code}"));
