@@ -19,6 +19,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Making the retry of a block win](retries.md)
 - [Why bookings in blocks collapse at peak](blocks-at-peak.md)
 - [Windows: a hot block waits before it reads](windows.md)
+- [Counters: a busy number outside the serial order](counters.md)
+- [What a statement in a block costs](a-statement-in-a-block.md)
 - [Overload, on one core](overload-on-one-core.md)
 - [A crowded row goes to the next block ahead of the log](handing-over-a-row.md)
 - [A long write holds only its keys, or gives way](long-writes-and-hostages.md)
