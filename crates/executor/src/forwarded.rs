@@ -29,8 +29,10 @@ pub(crate) fn admit(
             format!("An administrator must show its certificate to {here} itself. Connect there, or use another role.");
         return Err(denied(format!("site {here} takes no administrator's writes from {there}")).with_hint(hint).into());
     }
+    // A ROLLBACK TO may be followed by an `Advance`, which writes only after a setval, and is then refused as that is.
     let is_statement = |input: &Input| {
-        matches!(input, Input::Parameters(_) | Input::Copy(_) | Input::Compilation | Input::FailedCompilation)
+        use Input::{Advance, Compilation, Copy, FailedCompilation, Parameters};
+        matches!(input, Parameters(_) | Copy(_) | Compilation | FailedCompilation | Advance(_))
     };
     if !program.calls.iter().all(|call| is_statement(&call.input) && !call.statement.changes_schema()) {
         return Err(errors::forwarded_change(here).into());

@@ -161,6 +161,20 @@ impl Planned {
         Ok(())
     }
 
+    fn write_forwarding(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let plan = &self.plan;
+        let pairs =
+            plan.placement.sites().flat_map(|from| plan.destinations(from).into_iter().map(move |to| (from, to)));
+        let pairs = Vec::from_iter(pairs.map(|(from, to)| (plan.round_trip(from, to), from, to)));
+        let Some(&(longest, from, to)) = pairs.iter().max() else { return Ok(()) };
+        let (count, from, to) = (pairs.len(), self.name(from), self.name(to));
+        writeln!(
+            out,
+            "\nWays to forward a write: {count}. The longest, from {from} to {to}, adds {:.0} ms.",
+            ms(longest)
+        )
+    }
+
     fn write_routes(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let explanation = &self.explanation;
         let lazy = explanation.edge_count - explanation.backedges.len();
@@ -188,7 +202,8 @@ impl fmt::Display for Planned {
         writeln!(out)?;
         self.write_sites(out)?;
         writeln!(out)?;
-        self.write_routes(out)
+        self.write_routes(out)?;
+        self.write_forwarding(out)
     }
 }
 

@@ -136,7 +136,7 @@ fn terminals_change_no_schema_and_a_password_alone_makes_no_administrator() {
     let links = "[links]\nA = { B = 2 }\n";
     let sites = [("A", 21071..21072), ("B", 21072..21073)];
     Cluster::new(&file_of(&sites, links), "").check_fails(DEPLOY, "has no `admin_sites`");
-    let cluster = deployed(&sites, &format!("{links}[settings]\nadmin_sites = ['A']\n"));
+    let cluster = deployed(&sites, &format!("{links}[accepts_writes]\nA = ['B']\n[settings]\nadmin_sites = ['A']\n"));
     let machines = ["A-1", "B-1"].map(|name| Machine::start(&cluster, name));
     make_roles(
         &cluster,
@@ -147,6 +147,13 @@ fn terminals_change_no_schema_and_a_password_alone_makes_no_administrator() {
     await_value(&terminal(&cluster, "B"), "SELECT 1", "1");
     await_value(&a, "INSERT INTO t VALUES ('A') ON CONFLICT DO NOTHING; SELECT 1", "1");
     assert_eq!([refusal(&a, "DROP TABLE t"), refusal(&a, "CREATE ROLE other")], ["42501"; 2]);
+    // B could only give its word for either.
+    for (at_b, why) in
+        [(founder(&cluster, "B"), "no administrator's writes"), (terminal(&cluster, "B"), "may not work")]
+    {
+        let refusal = || value(&at_b, "DELETE FROM t WHERE owner = 'A'").unwrap_err().to_string();
+        eventually(refusal, |refusal| refusal.contains(why));
+    }
     let of_b = std::fs::read_to_string(cluster.path("out/terminals/B/dsn")).unwrap();
     assert_eq!(psql(&cluster, "out/terminals/B", of_b.trim()), "terminal_B");
     assert!(

@@ -174,6 +174,37 @@ fn nothing_is_forwarded_without_the_owners_word_nor_for_two_sites_nor_to_change_
 }
 
 #[test]
+fn a_rollback_to_a_savepoint_may_come_in_one_piece_with_what_it_undoes() {
+    let (_cluster, mut at_a, mut wire) = start();
+    let block = "BEGIN; SELECT book('A', 1); SAVEPOINT s; SELECT book('A', 2); ROLLBACK TO s; COMMIT";
+    assert!(wire.query(block).replies().ends_with("ROLLBACK; COMMIT; idle"), "{:?}", wire.error);
+    assert_eq!(latest(&mut at_a, BOOKINGS), "1");
+}
+
+#[test]
+fn a_counter_may_change_between_the_owners_answer_and_the_commit() {
+    let (_cluster, mut at_a, mut wire) = start();
+    at_a.check("INSERT INTO bookings VALUES ('A', 0, 50)", "INSERT 0 1; idle");
+    let (read, write) = ("SELECT voyage FROM bookings", "UPDATE bookings SET voyage = 49");
+    let row = "WHERE port = 'A' AND id = 0";
+    assert_eq!(wire.value(&format!("SET tidemark.counters = 'bookings.voyage'; BEGIN; {read} {row}")), "50");
+    at_a.check(&format!("UPDATE bookings SET voyage = voyage - 10 {row}"), "UPDATE 1; idle");
+    wire.check(&format!("{write} {row}; COMMIT"), "UPDATE 1; COMMIT; idle");
+    assert_eq!(latest(&mut at_a, &format!("{read} {row}")), "39");
+}
+
+#[test]
+fn both_sites_audit_a_large_write() {
+    let (cluster, _, mut wire) = start();
+    wire.check("INSERT INTO customers (name) SELECT n::text FROM generate_series(1, 1500) n", "INSERT 0 1500; idle");
+    for (nodes, field) in [(&["B-1"][..], "ran_at=\"A\""), (&["A-1", "A-2", "A-3"], "from_site=\"B\"")] {
+        let log = |node| std::fs::read_to_string(cluster.path(&format!("data/logs/{node}.log"))).unwrap();
+        let is_there = |log: &String| log.lines().any(|line| line.contains("a large write") && line.contains(field));
+        eventually(|| String::from_iter(nodes.iter().map(log)), is_there);
+    }
+}
+
+#[test]
 fn the_owner_goes_by_its_own_file_and_by_the_roles_sites_and_grants() {
     let (cluster, mut at_a, _) = start();
     let roles = "CREATE ROLE desk LOGIN PASSWORD 'secret'; GRANT INSERT, SELECT ON customers TO desk;
