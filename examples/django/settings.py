@@ -1,4 +1,4 @@
-"""Settings for trying the desk on your own machine. It has no logins, so do not put it on a network."""
+"""Settings for trying the desk on your own machine. Most of it needs no login, so do not put it on a network."""
 
 import os
 import secrets
@@ -26,12 +26,17 @@ DEFAULT_AUTO_FIELD = "django.db.models.BigAutoField"
 DEBUG = True
 SECRET_KEY = secrets.token_urlsafe()
 ROOT_URLCONF = "desk.urls"
-INSTALLED_APPS = ["django.contrib.messages", "desk"]
+INSTALLED_APPS = [f"django.contrib.{name}" for name in ["auth", "contenttypes", "messages", "sessions"]] + ["desk"]
 MIDDLEWARE = [
+    "django.contrib.sessions.middleware.SessionMiddleware",
     "django.middleware.csrf.CsrfViewMiddleware",
+    "django.contrib.auth.middleware.AuthenticationMiddleware",
     "django.contrib.messages.middleware.MessageMiddleware",
     "desk.failures.FailurePages",
 ]
+LOGIN_URL, LOGIN_REDIRECT_URL = "login", "office"
+# A browser shares its cookies among all the desks on one machine.
+SESSION_COOKIE_NAME = f"desk-{PORT}"
 MESSAGE_STORAGE = "django.contrib.messages.storage.cookie.CookieStorage"
 TEMPLATES = [
     {

@@ -27,11 +27,11 @@ def retried_transaction(function):
     """Runs the function as one transaction, and again from the start if it conflicts with another."""
 
     @functools.wraps(function)
-    def run(*arguments):
+    def run(*arguments, **named):
         for tries_left in reversed(range(TRIES)):
             try:
                 with transaction.atomic():
-                    return function(*arguments)
+                    return function(*arguments, **named)
             except DatabaseError as error:
                 if sqlstate(error) != CONFLICT or not tries_left:
                     raise

@@ -1,4 +1,4 @@
-"""Each row says which port it belongs to, and only that port's desk changes it."""
+"""Each row says which port it belongs to, except for customers, whom all ports share."""
 
 from django.db import models
 
@@ -30,3 +30,10 @@ class Booking(models.Model):
         ordering = ["container"]
         # With the port in it, each port can check this by itself.
         constraints = [models.UniqueConstraint(fields=["port", "voyage", "container"], name="one_slot_for_a_container")]
+
+
+class Customer(models.Model):
+    name = models.CharField(max_length=80, unique=True)
+
+    class Meta:
+        ordering = ["name"]

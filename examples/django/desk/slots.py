@@ -11,9 +11,9 @@ class Refused(Exception):
 
 
 @retried_transaction
-def book(voyage_id, container):
-    voyage = Voyage.objects.get(port=settings.PORT, id=voyage_id)
-    if voyage.bookings.filter(port=settings.PORT, container=container).exists():
+def book(voyage_id, container, port=settings.PORT):
+    voyage = Voyage.objects.get(port=port, id=voyage_id)
+    if voyage.bookings.filter(port=port, container=container).exists():
         raise Refused(f"{container} already has a slot on {voyage.ship}.")
     if voyage.free == 0:
         raise Refused(f"{voyage.ship} is full.")
@@ -21,7 +21,7 @@ def book(voyage_id, container):
         raise Refused(f"{voyage.destination} has closed its berth.")
     voyage.free -= 1
     voyage.save()
-    voyage.bookings.create(port=settings.PORT, container=container)
+    voyage.bookings.create(port=port, container=container)
 
 
 @retried_transaction

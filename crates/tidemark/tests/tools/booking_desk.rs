@@ -70,6 +70,17 @@ fn the_booking_desk_goes_from_one_postgres_to_three_ports() {
     assert!(browser.fits_width(400));
 
     guide.follow_step(6);
+    singapore.work_in_office("Acme", "pelican", "5 of 6");
+    rotterdam.work_in_office("Brix", "petrel", "6 of 8");
+    los_angeles.work_in_office("Cato", "gannet", "10 of 12");
+    cluster.await_rows("SGSIN", "SELECT name FROM desk_customer ORDER BY 1", "Acme\nBrix\nCato");
+    cluster.await_rows(
+        "NLRTM",
+        "SELECT container FROM desk_booking WHERE port = 'NLRTM' ORDER BY 1",
+        "BOX4\nBOX8\nCATO",
+    );
+
+    guide.follow_step(7);
 }
 
 /// Kestrel has one free slot before and after.
@@ -171,6 +182,29 @@ impl Desk<'_> {
         });
     }
 
+    /// Logs in, adds the `customer`, and books on another port's `ship`. The page that follows each must show it.
+    #[track_caller]
+    fn work_in_office(&self, customer: &str, ship: &str, slots_left: &str) {
+        let office = Desk { browser: self.browser, address: format!("{}office", self.address) };
+        let log_in = || {
+            if !office.load("#login").is_empty() {
+                self.browser.type_into("input[name=username]", "planner");
+                self.browser.type_into("input[name=password]", "harbour");
+                self.browser.click("//button[@id='login']");
+            }
+            eventually(|| self.browser.texts("article, [role=status], #summary"), |found| !found.is_empty());
+            self.browser.texts("#customers")
+        };
+        eventually(log_in, |found| !found.is_empty());
+        office.submit(&format!("{customer} is a customer."), || {
+            self.browser.type_into("#customers input[name=name]", customer);
+            self.browser.click("//button[.='Add']");
+        });
+        assert!(self.browser.texts("#customers li").iter().any(|it| it == customer));
+        office.book(ship, customer, &format!("{} is booked.", customer.to_uppercase()));
+        assert_eq!(self.browser.texts(&format!("#{ship} p")), [format!("{slots_left} slots free")]);
+    }
+
     #[track_caller]
     fn press(&self, button: &str, expected: &str) {
         self.submit(expected, || self.browser.click(button));
@@ -180,7 +214,7 @@ impl Desk<'_> {
     #[track_caller]
     fn submit(&self, expected: &str, fill_in_and_send: impl Fn()) {
         let attempt = || {
-            eventually(|| self.load("#berth"), |found| !found.is_empty());
+            eventually(|| self.load("#berth, #customers"), |found| !found.is_empty());
             fill_in_and_send();
             let answer = eventually(|| self.browser.texts("[role=status], #summary"), |texts| !texts.is_empty());
             (answer.concat(), self.browser.texts("article p").concat().contains("Nothing was changed."))
