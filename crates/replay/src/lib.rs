@@ -93,6 +93,10 @@ pub struct Options {
     #[arg(long, default_value_t = 4)]
     clients: usize,
 
+    /// Lets the sites write each other's rows, and gives each this many more clients, whose requests are another site's
+    #[arg(long, value_name = "CLIENTS", default_value_t = 0)]
+    guests: usize,
+
     /// Each node's memory budget
     #[arg(long, value_name = "MIB", default_value_t = 64)]
     memory: u64,
@@ -164,6 +168,18 @@ impl Run<'_> {
                     }
                     while !is_over.load(Ordering::Relaxed) {
                         if changes_schema { self.change_schema_sometimes(&mut client) } else { client.send_random() }
+                    }
+                    self.records.lock().append(&mut client.records);
+                });
+            }
+            for (index, stream) in (0..sites.len() * options.guests).zip(1000..) {
+                let owner = &sites[(index + 1 + index / sites.len() % (sites.len() - 1)) % sites.len()];
+                scope.spawn(move || {
+                    let mut client = self.client(self.cluster.nodes_of(&sites[index % sites.len()]), stream);
+                    (client.workload.dice.holdings.site, client.workload.is_guest) = (owner, true);
+                    client.user = User::Writer;
+                    while !is_over.load(Ordering::Relaxed) {
+                        client.send_random();
                     }
                     self.records.lock().append(&mut client.records);
                 });
@@ -311,7 +327,7 @@ impl Run<'_> {
             value_bytes_max: self.options.value_size << 10,
             numbers: &self.numbers,
         };
-        let workload = Workload { dice, mix: self.options.mix, skipped: &self.options.skip };
+        let workload = Workload { dice, mix: self.options.mix, skipped: &self.options.skip, is_guest: false };
         Client::new(self.cluster, nodes, workload, &self.latest)
     }
 
@@ -327,12 +343,15 @@ fn cluster_file(options: &Options) -> Result<String> {
         Some(path) => std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?,
         None => include_str!("../cluster.toml").into(),
     };
-    if options.set.is_empty() && options.cluster.is_none() {
+    if options.set.is_empty() && options.cluster.is_none() && options.guests == 0 {
         return Ok(text);
     }
     let mut file: toml::Table = text.parse()?;
     // Any other file needs the scope of the default one.
     merge(&mut file, "settings.scope = 'held'".parse()?);
+    if options.guests > 0 {
+        merge(&mut file, "accepts_writes.'*' = ['*']".parse()?);
+    }
     for addition in &options.set {
         merge(&mut file, addition.parse().with_context(|| format!("--set {addition}"))?);
     }

@@ -8,6 +8,8 @@ use crate::judge::{Anomalies, Commit};
 pub fn print_coverage(records: &[Record], commits: &[Commit]) {
     let attempts = records.iter().flat_map(|record| &record.attempts);
     print_counts("attempts", attempts.map(|attempt| attempt.outcome.name()));
+    let forwarded = records.iter().filter(|record| record.request.is_forwarded && record.request.can_write());
+    print_counts("forwarded attempts", forwarded.flat_map(|it| &it.attempts).map(|attempt| attempt.outcome.name()));
     print_counts("replayed, by style", commits.iter().map(|commit| commit.record.request.style));
     let kinds = |commit: &Commit| BTreeSet::from_iter(commit.record.request.statements().map(|one| one.kind));
     print_counts("replayed, by kind", commits.iter().flat_map(kinds).filter(|kind| !kind.is_empty()));

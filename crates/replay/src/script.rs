@@ -10,6 +10,8 @@ pub struct Request {
     /// Unique in a run. Its writes leave it in their rows' `tx` column.
     pub number: i64,
     pub site: String,
+    /// Whether it is sent to another site than that.
+    pub is_forwarded: bool,
     /// The name of the way in which it is sent.
     pub style: &'static str,
     /// The client sends each at once, and waits for all its answers before it sends the next.

@@ -49,6 +49,14 @@ fn every_promise_holds_under_faults_while_the_placement_changes() {
 }
 
 #[test]
+fn every_promise_holds_under_faults_with_forwarded_writes() {
+    let folder = Cluster::new("", "");
+    let record = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("verify-forward.jsonl");
+    let said = folder.run(&format!("verify --forward --clients 2 --seconds 35 --record {}", record.display()));
+    assert!(said.ends_with("no anomaly\n"), "{said}");
+}
+
+#[test]
 fn every_promise_holds_under_faults_with_two_lanes() {
     let folder = Cluster::new("", "");
     let record = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("verify-lanes.jsonl");

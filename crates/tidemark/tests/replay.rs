@@ -20,6 +20,11 @@ fn bookings_in_two_lanes_give_the_answers_of_postgresql() {
     replay(&["--set", "settings.lanes = 'on'", "--await-late-lane", "--mix", "bookings"]);
 }
 
+#[test]
+fn forwarded_sql_under_faults_gives_the_answers_of_postgresql() {
+    replay(&["--guests", "3", "--clients", "2", "--first-fault", "cut-site"]);
+}
+
 fn replay(more: &[&str]) {
     let arguments = ["replay", "--program", env!("CARGO_BIN_EXE_tidemark"), "--seconds", "20"];
     tidemark_replay::run(&Options::parse_from(arguments.iter().chain(more))).unwrap();

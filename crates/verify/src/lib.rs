@@ -71,6 +71,9 @@ pub struct Options {
     /// Give three of the default cluster's sites a standby. Some writes wait for it, as in any cluster that has one
     #[arg(long, conflicts_with_all = ["cluster", "dir"])]
     pub standbys: bool,
+    /// Let the default cluster's sites write each other's rows, and forward about a quarter of the writes
+    #[arg(long, conflicts_with_all = ["cluster", "dir", "outages", "reshape", "open_fences"])]
+    pub forward: bool,
     /// Have writers read the copies that come up a backedge for only 3 s in every 45, so that fences open and close
     #[arg(long)]
     pub open_fences: bool,
@@ -95,6 +98,7 @@ pub fn run(options: Options) -> Result<()> {
         pause: Duration::from_millis(options.pause),
         is_beside: options.beside,
         opens_fences: options.open_fences,
+        forwards: options.forward,
         reshapes: options.reshape,
         episodes: options.faults.unwrap_or_else(|| Episode::value_variants().to_vec()),
     };
@@ -112,8 +116,9 @@ pub fn run(options: Options) -> Result<()> {
     let text = match &options.cluster {
         Some(file) => std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?,
         None => format!(
-            "{DEFAULT_CLUSTER}\n{}[settings]\nlanes = {:?}\noutages = {:?}\n",
+            "{DEFAULT_CLUSTER}\n{}{}[settings]\nlanes = {:?}\noutages = {:?}\n",
             if options.standbys { STANDBYS } else { "" },
+            if options.forward { "[accepts_writes]\n'*' = ['*']\n" } else { "" },
             options.lanes.as_deref().unwrap_or("auto"),
             options.outages.as_deref().unwrap_or("refuse")
         ),

@@ -169,6 +169,9 @@ pub struct Request {
     pub cancel_after_ms: Option<u64>,
     #[serde(default)]
     pub awaits_standby: bool,
+    /// The other site whose rows it writes, and where it is to run.
+    #[serde(default)]
+    pub forwarded_to: Option<SiteIndex>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]

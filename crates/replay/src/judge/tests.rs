@@ -23,6 +23,7 @@ fn record(number: i64, effect: Effect, text: &str, outcome: Outcome) -> Record {
     let exchanges = vec![vec![Action::Query(vec![Statement::new(effect, text, []).may_fail(&["23505"])])]];
     let always_stamps = effect == Effect::Stamps;
     let request = Request {
+        is_forwarded: false,
         number,
         site: "A".into(),
         style: "string",

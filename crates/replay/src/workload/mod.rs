@@ -29,6 +29,9 @@ const FEATURES: [&str; 12] = [
     "migration",
 ];
 
+/// These mean the rows, the locks or the counters of the client's own site.
+const NOT_FOR_GUESTS: [&str; 4] = ["no-owner", "advisory-lock", "setval", "contention"];
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Mix {
     /// Every kind of statement, sent in every way
@@ -41,6 +44,8 @@ pub struct Workload<'a> {
     pub dice: Dice<'a>,
     pub mix: Mix,
     pub skipped: &'a [String],
+    /// Whether its client is connected to another site than the one whose requests it makes.
+    pub is_guest: bool,
 }
 
 type Exchanges = Vec<Vec<Action>>;
@@ -168,7 +173,7 @@ impl Workload<'_> {
     }
 
     fn is_skipped(&self, name: &str) -> bool {
-        self.skipped.iter().any(|skipped| skipped == name)
+        self.skipped.iter().any(|skipped| skipped == name) || self.is_guest && NOT_FOR_GUESTS.contains(&name)
     }
 
     fn begin_request(&mut self) {
@@ -177,7 +182,17 @@ impl Workload<'_> {
 
     fn request(&self, style: &'static str, exchanges: Exchanges) -> Request {
         let (number, site) = (self.dice.request, self.dice.holdings.site.into());
-        Request { number, site, style, exchanges, has_id: false, always_stamps: false, bound: Bound::None }
+        let is_forwarded = self.is_guest;
+        Request {
+            number,
+            site,
+            is_forwarded,
+            style,
+            exchanges,
+            has_id: false,
+            always_stamps: false,
+            bound: Bound::None,
+        }
     }
 
     fn statement(&mut self, only_reads: bool) -> Statement {
@@ -219,7 +234,8 @@ impl Workload<'_> {
 
     fn frame(&mut self, mut statements: Vec<Statement>, bound: Bound) -> Request {
         let effect = statements.iter().map(|statement| statement.effect).max();
-        let always_stamps = effect == Some(Effect::Writes);
+        // A guest's must be sure to run at its site.
+        let always_stamps = effect == Some(Effect::Writes) || self.is_guest && effect > Some(Effect::Reads);
         if always_stamps {
             statements.push(statements::stamp(&mut self.dice));
         }

@@ -51,6 +51,11 @@ impl<'a> History<'a> {
         self.layout.nodes[node].site
     }
 
+    /// The site at which it writes, if it does.
+    pub fn writer_of(&self, attempt: &Attempt) -> SiteIndex {
+        attempt.request.forwarded_to.unwrap_or(self.site_of(attempt.node))
+    }
+
     pub fn node(&self, node: NodeIndex) -> &str {
         &self.layout.nodes[node].name
     }

@@ -98,7 +98,7 @@ fn duties<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Vec<(&'
     if may_fail || attempt.outcome.code() == Some("40001") || !reach::is_serving(&phase.faults, attempt.node) {
         return Vec::new();
     }
-    let needed = reach::depended_on(layout, site, request);
+    let needed = [vec![site], reach::depended_on(layout, history.writer_of(attempt), request)].concat();
     let reaches = |other| reach::surely_reaches(layout, &phase.faults, attempt.node, other);
     let is_held_back = layout.stays_with_stalled && !(0..layout.sites.len()).all(reaches);
     let (in_reach, local) = (needed.iter().copied().all(reaches), needed.iter().all(|other| *other == site));
@@ -114,6 +114,7 @@ fn duties<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Vec<(&'
         }
     } else if request.can_write() && in_reach && (local || !is_held_back) && !may_lack_witnesses() {
         let kind = if local { "local writes committed" } else { "writes that involve other sites committed" };
+        let kind = if request.forwarded_to.is_some() { "forwarded writes committed" } else { kind };
         duties.push((kind, layout.sites[site].as_str(), committed));
     }
     duties

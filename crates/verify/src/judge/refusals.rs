@@ -39,15 +39,21 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 None => steps.map(|step| step.fragment).collect(),
             };
             if !written.is_empty() {
-                let (site, time) = (history.site_of(attempt.node), (attempt.start, attempt.end));
+                let (site, time) = (history.writer_of(attempt), (attempt.start, attempt.end));
                 let written = written.into_iter().map(|fragment| &history.layout.fragments[fragment]);
                 if attempt.commit().is_some() {
                     let write = (attempt.node, attempt.start, attempt.end);
                     carrying::check_witnesses(history, write, written.clone(), || history.describe(attempt), verdict);
                 }
-                let needed = plans::needed_to_write(history.record, site, written, time);
-                let write =
-                    Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
+                let mut needed = plans::needed_to_write(history.record, site, written, time);
+                needed.extend(attempt.request.forwarded_to.map(|_| history.site_of(attempt.node)));
+                let write = Write {
+                    node: attempt.node,
+                    site,
+                    start: attempt.start,
+                    end: attempt.end,
+                    outcome: &attempt.outcome,
+                };
                 check_cut(history, &write, (&needed, true), || history.describe(attempt), verdict);
             }
         }
@@ -60,13 +66,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             carrying::check_witnesses(history, write, written(), || counters::describe(history, attempt), verdict);
         }
         let needed = plans::needed_to_write(history.record, site, written(), (attempt.start, attempt.end));
-        let write = Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
+        let write =
+            Write { node: attempt.node, site, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
         check_cut(history, &write, (&needed, true), || counters::describe(history, attempt), verdict);
     }
     let every_site: Vec<_> = (0..history.layout.sites.len()).collect();
     for change in &history.record.schema_changes {
         let describe = || format!("The change to table {} at {}", change.table, history.node(change.node));
-        let write = Write { node: change.node, start: change.start, end: change.end, outcome: &change.outcome };
+        let site = history.site_of(change.node);
+        let write = Write { node: change.node, site, start: change.start, end: change.end, outcome: &change.outcome };
         check_cut(history, &write, (&every_site, false), describe, verdict);
         if let Outcome::Refused { code, message } = &change.outcome {
             verdict.require(Promise::DocumentedErrors, is_excusable(code), change.end, || {
@@ -92,7 +100,7 @@ fn check_cancel(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
 
 /// A write that was first sent while its site's standby was out of reach cannot be there, so no attempt at it may succeed meanwhile.
 fn check_standby(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
-    let (layout, site, request) = (history.layout, history.site_of(attempt.node), &attempt.request);
+    let (layout, site, request) = (history.layout, history.writer_of(attempt), &attempt.request);
     let Some(&standby) = layout.standbys.get(&site).filter(|_| request.awaits_standby) else { return };
     let transaction = &history.transactions[&request.id];
     let Some(phase) = phase_around(history, transaction.attempts[0].start, attempt.end, 0) else { return };
@@ -107,6 +115,8 @@ fn check_standby(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
 
 struct Write<'a> {
     node: NodeIndex,
+    /// Where it runs.
+    site: SiteIndex,
     start: Time,
     end: Time,
     outcome: &'a Outcome,
@@ -126,8 +136,9 @@ fn check_cut(
     };
     let is_refused = matches!(write.outcome, Outcome::Refused { .. });
     if let Some(&lost) = needed.iter().filter(unreachable).find(|&&site| is_refused || !is_waived(site)) {
-        // Only a failure inside the write's own site excuses an unknown outcome.
-        let members = history.layout.nodes_of(history.site_of(write.node));
+        // Only a failure inside the write's own site excuses an unknown outcome, or inside one that is in reach and runs it.
+        let mut members = history.layout.nodes_of(history.site_of(write.node));
+        members.extend(history.layout.nodes_of(write.site).into_iter().filter(|_| lost != write.site));
         let together =
             |node: &NodeIndex| phase.faults.cut_off.contains(node) == phase.faults.cut_off.contains(&write.node);
         let site_sound = members.iter().all(|node| reach::is_serving(&phase.faults, *node) && together(node));

@@ -20,7 +20,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     let mut by_site = vec![Acknowledged::default(); history.layout.sites.len()];
     let mut by_fragment = vec![Acknowledged::default(); history.layout.fragments.len()];
     for &(attempt, view) in viewed.iter().filter(|(attempt, _)| attempt.wrote()) {
-        by_site[history.site_of(attempt.node)].push(attempt, view);
+        by_site[history.writer_of(attempt)].push(attempt, view);
         attempt.changed().for_each(|fragment| by_fragment[fragment].push(attempt, view));
     }
 
@@ -37,7 +37,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             *highest = (attempt, view);
         }
         if attempt.wrote() || (attempt.request.can_write() && attempt.request.in_one_piece()) {
-            let missed = by_site[history.site_of(attempt.node)].missed(attempt.start, view);
+            let missed = by_site[history.writer_of(attempt)].missed(attempt.start, view);
             verdict.require(Promise::Monotonic, missed.is_none(), attempt.end, || {
                 let (writer, missed) = (history.describe(attempt), history.describe(missed.expect("it is broken")));
                 format!("{writer} can write, yet stands before {missed}, which its site had acknowledged.")

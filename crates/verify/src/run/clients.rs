@@ -87,7 +87,7 @@ impl Client {
         })
     }
 
-    /// Repeats a request with an id at any node of the site until its outcome is known, and now and then even if it is.
+    /// Repeats a request with an id at any node of the site, or of its owner, until its outcome is known, and now and then even if it is.
     async fn see_through(&mut self, request: &Request) -> Result<()> {
         let first = self.session.attempt(request, false).await?;
         let unknown = matches!(first, Outcome::Unknown { .. });
@@ -95,7 +95,8 @@ impl Client {
             return Ok(());
         }
         let repeats = if unknown { REPEATS_MAX } else { usize::from(self.requests.random.random_bool(0.1)) };
-        let nodes = self.run.layout.nodes_of(self.run.layout.nodes[self.session.node].site);
+        let mut nodes = self.run.layout.nodes_of(self.run.layout.nodes[self.session.node].site);
+        nodes.extend(request.forwarded_to.into_iter().flat_map(|owner| self.run.layout.nodes_of(owner)));
         for _ in 0..repeats {
             let mut other = Session::new(&self.run, *nodes.choose(&mut self.requests.random).expect("its own node"));
             if other.connect().await.is_ok() {

@@ -53,6 +53,8 @@ pub struct Settings {
     pub is_beside: bool,
     /// Whether writers mostly keep off the copies that come up a backedge.
     pub opens_fences: bool,
+    /// Whether clients also write other sites' rows.
+    pub forwards: bool,
     pub reshapes: bool,
     pub episodes: Vec<Episode>,
 }
@@ -61,6 +63,7 @@ pub struct Settings {
 struct Run {
     layout: Layout,
     opens_fences: bool,
+    forwards: bool,
     /// One for each node.
     targets: Vec<Target>,
     /// The first node of each site that may change the schema.
@@ -222,6 +225,7 @@ impl Run {
         Ok(Self {
             layout: layout::layout(settings, &topology, &endpoints, &control.plan().await?)?,
             opens_fences: settings.opens_fences,
+            forwards: settings.forwards,
             targets,
             schema_changers,
             began: Instant::now(),

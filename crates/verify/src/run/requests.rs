@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Run;
@@ -68,8 +68,25 @@ impl Requests {
         Request { has_request_id: self.random.random_bool(0.5), ..self.request(steps) }
     }
 
-    /// Reads of any owner, mixed with appends and deletes.
     pub fn write(&mut self) -> Request {
+        if self.run.forwards && self.random.random_bool(0.3) { self.forwarded_write() } else { self.own_write() }
+    }
+
+    /// What a client of another site might write. Nothing in it is of a kind that the manual says is refused.
+    fn forwarded_write(&mut self) -> Request {
+        let layout = &self.run.layout;
+        let owner = (self.site + self.random.random_range(1..layout.sites.len())) % layout.sites.len();
+        let is_its_alone = |fragment: FragmentIndex| layout.fragments[fragment].writers == [owner];
+        let mut at_owner = Self::new(&self.run, owner, ChaCha8Rng::from_rng(&mut self.random));
+        at_owner.writable.retain(|&fragment| is_its_alone(fragment));
+        let mut request = at_owner.own_write();
+        // A block goes to the owner of the first rows that its own site lacks.
+        request.steps.sort_by_key(|step| !is_its_alone(step.fragment) && !self.reportable.contains(&step.fragment));
+        Request { forwarded_to: Some(owner), ..request }
+    }
+
+    /// Reads of any owner, mixed with appends and deletes.
+    fn own_write(&mut self) -> Request {
         let mut steps: Vec<Step> = Vec::new();
         for _ in 0..self.random.random_range(1..=3) {
             let (fragment, key) =
