@@ -106,8 +106,6 @@ Of 1,200 new seeds, 150 of each of eight kinds, one failed.
 | --- | --- |
 | `--mixed` 1020000028 | With no fault, a block that reads another port's busy row and then locks its own lost three tries: at its FOR UPDATE twice, and then at COMMIT. [Mended](bugs/last_try_lacks_fence_of_index.md). |
 
-## A seed that still fails
+## A block that lost three times
 
-In seed 785001444 a block loses three times, starting 0.2 s after its site has restarted. A retry's COMMIT waits for the next tick, which ends its lease, and then for the other site to lift a fence.
-Probably the lease relied on an eager copy whose row had no fence. The writer then fenced it, so the COMMIT needed a bound of [freshness](freshness-as-a-rule.md) that the lease had never waited for.
-That cause is not confirmed. It costs one more retry, and is not fixed.
+Seed 785001444 showed that [a fence could cost a retry its lease](bugs/fence_ends_a_retrys_lease.md).

@@ -548,3 +548,21 @@ fn a_retry_that_has_no_assurance_from_a_writer_keeps_its_lease_through_its_commi
     });
     assert_eq!(tries, ["!40001", "COMMIT"]);
 }
+
+/// A's eager copy needs no word from B while the row has no fence. B asks for one during the retry, which starts above the lease's tick.
+#[test]
+fn a_fence_that_comes_during_a_retrys_lease_does_not_cost_it_its_try() {
+    let file = FAR_APART.replace("fences =", "late_tables = [\"pools\"], fences =");
+    let mut it = Sessions::start(&file, "A", &["A"]);
+    let (block, rival, partner) = (it.open("A", 0), it.open("A", 0), it.open("B", 0));
+    assert_eq!(it.ask(partner, "INSERT INTO pools VALUES ('B', 1, 0)"), "INSERT 0 1");
+    it.pass(millis(3000));
+    let begin = format!("BEGIN; SELECT free FROM pools {}; {}", row("B"), add_one("A"));
+    it.ask(block, &begin);
+    it.ask(rival, &add_one("A"));
+    assert_eq!(it.ask(block, "COMMIT"), "!40001");
+    assert_eq!(it.ask_within(partner, &add_one("B"), millis(90)), None);
+    assert!(it.ask_within(block, &begin, millis(30)).is_some());
+    assert_eq!(it.ask_within(rival, &add_one("A"), millis(5)), None);
+    assert_eq!(it.ask(block, "COMMIT"), "COMMIT");
+}

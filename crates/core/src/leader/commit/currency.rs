@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_base::{Format, Fragment, Keys, LayoutId, Mode, OwnerId, Position, SiteId, Summary, Tick};
 
 use super::environment::{Arrival, Environment, rows_at};
+use super::leases::Leases;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
@@ -59,9 +60,9 @@ impl Currency {
         it: &Transaction,
         ran: &Ran,
         at: Tick,
-        clock_stopped_at: Option<Arrival>,
+        leases: &Leases,
     ) -> Option<Blocker> {
-        let (awaited, unheard) = Self::awaited(context, env, it, ran, at, clock_stopped_at);
+        let (awaited, unheard) = Self::awaited(context, env, it, ran, at, leases);
         let blocker = (awaited > at).then(|| Blocker::clock(it.lane, awaited))?;
         for writer in unheard.into_iter().filter(|&writer| !env.contacts.is_silent(env.now, writer)) {
             self.waits.entry(writer).or_default().push(blocker.clone());
@@ -76,9 +77,9 @@ impl Currency {
         it: &Transaction,
         ran: &Ran,
         at: Tick,
-        clock_stopped_at: Option<Arrival>,
+        leases: &Leases,
     ) -> (Tick, BTreeSet<SiteId>) {
-        let arrival = env.arrival_of(it);
+        let (arrival, clock_stopped_at) = (env.arrival_of(it), leases.clock_stopped_at(it));
         // Under a lease the clock could not follow a writer's answer.
         let wants_present = it.wants_present && clock_stopped_at.is_none();
         // Sites that stay with a stalled one have chosen to go on writing at an old position.
@@ -89,7 +90,8 @@ impl Currency {
         }
         // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
-        let began = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some()).unwrap_or(arrival);
+        let leased_at = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some());
+        let began = leased_at.unwrap_or(arrival);
         let mut look = Look { context, env, it, at, began, awaited: at, unheard: BTreeSet::new() };
         look.at_catalog(ran);
         if wants_present {
@@ -108,7 +110,7 @@ impl Currency {
                 continue;
             }
             let awaited = summary.filter(|_| !it.wants_present).and_then(Summary::awaited);
-            let summary = awaited.as_ref().or(summary);
+            let (read_summary, summary) = (summary, awaited.as_ref().or(summary));
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
                 let contacts = &look.env.contacts;
@@ -118,7 +120,12 @@ impl Currency {
                     covered_after(assurance, table, summary).or_else(|| is_written().then_some(assurance.floor))
                 });
                 let is_excused = || floor.is_some() || assurance.is_none() || contacts.is_silent(look.env.now, writer);
-                if floor.is_none_or(|floor| floor >= at) && !(goes_on_stale && is_excused()) {
+                // The request for the lease has passed the rule for its own reads. A fence that has come since would only hide that.
+                let has_passed = || {
+                    let is_copy = leased_at.is_some() && !mode.is_writable();
+                    keys.is_some_and(|keys| is_copy && leases.has_rehearsed(it, keys, read_summary))
+                };
+                if floor.is_none_or(|floor| floor >= at) && !(goes_on_stale && is_excused()) && !has_passed() {
                     look.at_rows(Use { writer, fragment, mode, summary, keys, is_waived }, floor);
                 }
             }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Span, Tick};
+use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Span, Summary, Tick};
 
 use super::early::fences::Claim;
 use super::environment::{Arrival, Environment};
@@ -228,6 +228,17 @@ impl Leases {
         }
         let lease = self.leases.get(&it.locker()?).filter(|lease| lease.stops_clock)?;
         lease.asked_at.filter(|_| it.joining().is_some() && lease.has_deferred || self.covers_retry(it))
+    }
+
+    /// Whether the request for the lease of the transaction's block has made just this read.
+    pub fn has_rehearsed(&self, it: &Transaction, keys: Keys, summary: Option<&Summary>) -> bool {
+        let is_same = |read: Read| match (read.keys, keys) {
+            _ if read.summary != summary => false,
+            (Keys::One(one), Keys::One(other)) => one == other,
+            (Keys::Span(start, end), Keys::Span(other_start, other_end)) => (start, end) == (other_start, other_end),
+            _ => false,
+        };
+        it.locker().and_then(|locker| self.leases.get(&locker)).is_some_and(|lease| lease.reads.iter().any(is_same))
     }
 
     /// Ends the lease of `locker`, and returns its fences to be lifted.

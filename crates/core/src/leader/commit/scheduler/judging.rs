@@ -69,14 +69,8 @@ impl Scheduler {
             }
             Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
             Ok(covered)
-                if let Some(blocker) = self.currency.blocker(
-                    &self.context,
-                    env,
-                    it,
-                    &ran,
-                    covered.position().tick,
-                    self.leases.clock_stopped_at(it),
-                ) =>
+                if let Some(blocker) =
+                    self.currency.blocker(&self.context, env, it, &ran, covered.position().tick, &self.leases) =>
             {
                 Decision::Wait(blocker)
             }
@@ -93,7 +87,7 @@ impl Scheduler {
             Ok(covered) => return self.commit(env, (id, it), ran, covered),
             // It must wait in any case, so it asks its questions meanwhile.
             Err(wait @ Decision::Wait(_)) => {
-                Currency::awaited(&self.context, env, it, &ran, present, self.leases.clock_stopped_at(it));
+                Currency::awaited(&self.context, env, it, &ran, present, &self.leases);
                 wait
             }
             Err(decision) => decision,
