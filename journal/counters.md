@@ -36,6 +36,9 @@ The cells are a booking's p50 / p99 in ms, and then the servers' µs for each tr
 
 So counters end the refusals, and `wide` is at its target on a quiet host. **Blocks miss theirs, by three to four times at the median and more at the p99.**
 
+**Not timed at peak:** `locking --counters`, `function` beside the old build, and any of these since windows came. With four ports at 400 a second,
+every booking of `locking --counters` was local, and none was refused. Time those first.
+
 ## What limits it now
 
 **The machine.** With counters `orm` costs what `careful` does. The servers take 23 of the 32 cores and the driver 3.6, and those are hyperthreads.
@@ -43,6 +46,12 @@ A cancellation, which is one round trip and a sync, takes 8 to 12 ms beside such
 [The next page](a-statement-in-a-block.md) says where that time goes, and what to try.
 
 A block also loses when a plan that it has read is replaced before its COMMIT: 1,600 to 3,500 times for 42,000 bookings. That is correct, and it falls with the latency.
+
+## Naming the read that waits
+
+A run that must wait keeps the read that is to blame, and a request for a window keeps its first. That costs an allocation for each write that waits.
+It is put into words only for `pg_stat_activity` or a slow statement, and by the lanes as they stand then. So just after a new promise it may name a lag that was not the cause.
+The window's case has been tried by hand, and has no test. A forwarded write names no read.
 
 ## Left
 
