@@ -35,6 +35,22 @@ In the simulator, at a round trip of 100 ms, with the client on a follower (`hot
 | The same with writes that find no row | 223 to 232 |
 | A write and the read after it | 120 to 128 |
 
+On real processes (a debug build, two sites of three nodes on two cores of a busy machine, 100 ms apart), medians:
+
+| | ms |
+| --- | --- |
+| A local write at the owner, and at the sender | 4.9, 3.9 |
+| A forwarded call | 107 |
+| A block that reads and writes a home table | 117 |
+| A write and the read after it | 121 |
+| A block with one statement on rows that the site lacks | 223 |
+| A local write at the owner, while 300 clients forward 2,400 a second | 3.8 |
+
+That flood was limited by its clients. The simulator has one that fills the lines.
+
+With only `[accepts_writes]` added, Directus, Celery, pgbench, Alembic and Prisma do their jobs at a second site 100 ms away.
+Directus then takes three minutes to make its schema, since each change of it needs both sites.
+
 ## Wrong guesses
 
 - *The copy follows the answer at once.* The rows did, but the mark came at the owner's next step. The block with fruitless writes took 319 ms.
@@ -45,3 +61,5 @@ In the simulator, at a round trip of 100 ms, with the client on a follower (`hot
 - *Only a repeat that writes nothing can miss its first try.* One that sold the last seat went on to another port's waiting list
   (`repeat_goes_to_another_owner`). Attempts that overlap still can, which only a commit across sites would prevent.
 - *What a kind of call draws can be remembered for a version of the schema.* Reserving values changes that version.
+- *A session's program has only its client's statements.* A ROLLBACK TO adds a call, which the owner refused. The replay test found that at its first run with guests.
+- *An owner that refuses rows which it does not write has met a second owner's.* Or it has just handed them over (`forwarded_write_meets_handover`).

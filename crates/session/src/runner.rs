@@ -479,7 +479,7 @@ impl<H: Host> Runner<H> {
         let (plan, site, table) = (self.plan(), self.location.site, |fragment| self.table_name(fragment));
         match (refusal, self.host.view()) {
             (&Refusal::Stopped(Stop::NotOwned(fragment)), Some(view)) if fragment.is_users() => {
-                errors::not_owned(fragment, &plan, site, view.format(), table)
+                errors::not_owned(fragment, &self.location.plan, site, view.format(), table)
             }
             _ => errors::refused(refusal, &plan.placement, site, table),
         }

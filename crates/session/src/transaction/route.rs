@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Access, Fragment, Mode, Position, SiteId, Stop, Workload};
+use tidemark_base::{Access, Fragment, Mode, OwnerId, Position, SiteId, Stop, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, Snapshot, Step};
 use tidemark_executor::{Answer, End, Report, RequestId, rights_of};
 use tidemark_sql::Error;
@@ -38,6 +38,8 @@ pub struct Route {
 #[derive(Clone, Copy)]
 pub(super) struct Away {
     pub site: SiteId,
+    /// The owner for whose rows it went there.
+    pub owner: Option<OwnerId>,
     /// The rows for which it went there, if it only had to read those, and has written none since.
     pub only_to_read: Option<Fragment>,
     /// Whether its client has had an answer since. It can then go nowhere else.
@@ -53,7 +55,7 @@ impl Away {
     }
 
     fn to(site: SiteId) -> Self {
-        Self { site, only_to_read: None, is_bound: false, has_seen_present: false, is_rehearsed: false }
+        Self { site, owner: None, only_to_read: None, is_bound: false, has_seen_present: false, is_rehearsed: false }
     }
 }
 
@@ -142,7 +144,8 @@ impl Transaction {
         }
         visited.extend(next);
         let is_rehearsed = self.route.memory.as_ref().is_some_and(|memory| memory.rehearses);
-        self.route.away = next.map(|site| Away { only_to_read, is_rehearsed, ..Away::to(site) });
+        self.route.away =
+            next.map(|site| Away { owner: Some(fragment.owner), only_to_read, is_rehearsed, ..Away::to(site) });
         self.request_id_checked_for = None;
         self.interactive.iter_mut().for_each(|interactive| interactive.require_replay());
         true

@@ -27,7 +27,14 @@ impl Execution {
         if matches!(&refusal, Refusal::Stopped(stop) if self.transaction.follow(stop)) {
             return State::Running(Running(Self { was_sent: false, ..self }));
         }
-        match (&refusal, self.transaction.route.away.filter(|away| away.is_bound).and_then(|away| away.only_to_read)) {
+        let away = self.transaction.route.away;
+        match (&refusal, away.filter(|away| away.is_bound).and_then(|away| away.only_to_read)) {
+            // The plan has changed under it, and a retry will know where to go.
+            (Refusal::Stopped(Stop::NotOwned(rows) | Stop::NotHeld(rows)), _)
+                if rows.is_users() && away.is_some_and(|away| away.owner == Some(rows.owner)) =>
+            {
+                refused_at(site, Refusal::Stopped(Stop::Retired))
+            }
             // It has turned out to belong elsewhere, and no other site has what it has read.
             (Refusal::Stopped(Stop::NotOwned(written)), Some(read)) if written.is_users() => {
                 refused_at(None, Refusal::Stopped(Stop::NotHeld(read)))
