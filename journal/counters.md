@@ -51,7 +51,7 @@ A block also loses when a plan that it has read is replaced before its COMMIT: 1
 
 A run that must wait keeps the read that is to blame, and a request for a window keeps its first. That costs an allocation for each write that waits.
 It is put into words only for `pg_stat_activity` or a slow statement, and by the lanes as they stand then. So just after a new promise it may name a lag that was not the cause.
-The window's case has been tried by hand, and has no test. A forwarded write names no read.
+A forwarded write names no read.
 
 ## Left
 

@@ -141,16 +141,44 @@ fn a_node_without_its_majority_answers_and_names_those_that_it_could_not_ask() {
     assert_eq!(near.replies(), "!57P01; gone");
 }
 
-#[test]
-fn top_and_the_slow_log_name_the_read_that_a_booking_waits_for() {
+fn start_with_late_sailings(link_ms: u32) -> Cluster {
     let cluster = Cluster::start(
-        "sites = { A = 1, B = 1 }\nlinks = { A = { B = 300 } }\ncopies = { sailings = { A = ['B'], B = ['A'] } }\n\
-         settings = { lanes = 'on', late_tables = ['sailings'], log_min_duration_statement = 20 }",
+        &format!(
+            "sites = {{ A = 1, B = 1 }}\nlinks = {{ A = {{ B = {link_ms} }} }}\n\
+         copies = {{ sailings = {{ A = ['B'], B = ['A'] }} }}\n\
+         settings = {{ lanes = 'on', late_tables = ['sailings'], log_min_duration_statement = 20 }}"
+        ),
         "CREATE TABLE sailings (port text, voyage integer, free integer CHECK (free >= 0), PRIMARY KEY (port, voyage))",
     );
     for site in ["A", "B"] {
         cluster.await_rows(site, &format!("INSERT INTO sailings VALUES ('{site}', 1, 9) ON CONFLICT DO NOTHING"), "");
     }
+    cluster
+}
+
+#[test]
+fn the_slow_log_names_the_later_read_for_which_a_block_awaits_its_window() {
+    let cluster = start_with_late_sailings(40);
+    let mut desk = Wire::connect(&cluster.dsn("A-1"));
+    let (own, sell) = ("SELECT free AS own FROM sailings", "UPDATE sailings SET free = free + 1");
+    let book = || {
+        // The first sale keeps the row busy.
+        for (statement, port) in
+            [(sell, 'A'), (&format!("BEGIN; {own}"), 'A'), ("SELECT free FROM sailings", 'B'), (sell, 'A')]
+        {
+            desk.query(&format!("{statement} WHERE port = '{port}' AND voyage = 1")).send();
+            desk.replies();
+        }
+        desk.query("COMMIT").send();
+        desk.replies();
+        std::fs::read_to_string(cluster.path("data/logs/A-1.log")).unwrap()
+    };
+    eventually(book, |log| log.lines().any(|line| line.contains(own) && line.contains("sailings of B: it needs free")));
+}
+
+#[test]
+fn top_and_the_slow_log_name_the_read_that_a_booking_waits_for() {
+    let cluster = start_with_late_sailings(300);
     let mut desk = Wire::connect(&cluster.dsn("A-1"));
     let book_and_look = || {
         let partner = "SELECT free FROM sailings WHERE port = 'B' AND voyage = 1";
