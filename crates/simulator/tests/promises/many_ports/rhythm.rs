@@ -61,6 +61,32 @@ fn a_write_is_refused_half_a_second_after_its_quiet_port_is_cut_off_one_way() ->
 }
 
 #[test]
+fn a_leader_that_is_killed_or_paused_between_two_calls_costs_the_other_ports_no_refusal() -> Script {
+    let faults = [(Fault::Kill as fn(NodeId) -> Fault, LOCAL), (Fault::Pause, millis(150))];
+    for ((fault, wait_max), after_ms) in faults.into_iter().flat_map(|fault| [0, 70, 140].map(|ms| (fault, ms))) {
+        let mut ports = Ports::quiet_among_many(|mix| {
+            let plan = Arc::make_mut(&mut mix.plan);
+            let mut spec = plan.placement.spec().clone();
+            spec.sites[0].1 = 3;
+            plan.placement = Placement::new(spec);
+        })?;
+        ports.cluster.run_for(millis(after_ms))?;
+        ports.cluster.inject(fault(ports.cluster.leader(SiteId(0)).expect("it has one")))?;
+        let mut sent = Vec::new();
+        for step in 0..20 {
+            for site in (1..5).map(SiteId) {
+                let id = ports.cluster.submit(node_of(site), ports.booking(site, step))?;
+                sent.push(Sent { id, site, step, at: ports.cluster.now() });
+            }
+            ports.cluster.run_for(millis(113))?;
+        }
+        assert!(ports.longest_wait(&sent)? < wait_max, "{:?}", ports.longest_wait(&sent));
+        ports.cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_neighbour_that_holds_nothing_gets_no_marks() -> Script {
     let mut ports = Ports::quiet_among_many(|mix| {
         let plan = Arc::make_mut(&mut mix.plan);
