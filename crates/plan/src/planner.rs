@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Placement, Plan, SiteId};
+use tidemark_base::{NodeId, Placement, Plan};
 
 use crate::anneal::anneal;
 use crate::fewest::fewest_backedges;
@@ -37,10 +37,7 @@ pub fn plan_with(cluster: &Cluster, effort: Effort) -> Planned {
     let placement = Placement::new(cluster.placement_spec(&in_file));
     let row = |&from: &usize| in_file.iter().map(|&to| cluster.round_trips[from][to]).collect();
     let round_trips: Vec<Vec<_>> = in_file.iter().map(row).collect();
-    let mut routes = route(&placement, &round_trips, cluster.goal);
-    if std::env::var_os("TIDEMARK_TRIAL_INLETS").is_some() {
-        routes.relays = through_inlets(&placement, &round_trips, |index| graph.loads[order[index]]);
-    }
+    let routes = route(&placement, &round_trips, cluster.goal);
     let lags = routes.lags.iter().map(|&lag| Duration::from_micros(lag as u64)).collect();
     let nodes = placement.sites().flat_map(|site| placement.nodes(site));
     let listed = |node: NodeId| Some((node, cluster.addresses(placement.site_name(node.site), node.member)?.clone()));
@@ -49,28 +46,6 @@ pub fn plan_with(cluster: &Cluster, effort: Effort) -> Planned {
     let plan = Plan { placement, round_trips, relays: routes.relays, lags, stops, settings, addresses };
     let explanation = Explanation::new(cluster, &graph, &order, &plan, routes.parents);
     Planned { plan, explanation }
-}
-
-/// Has every stream reach its holder through that one's *inlet*: the nearest of the sites that have no busier one close by.
-fn through_inlets(
-    placement: &Placement,
-    round_trips: &[Vec<Duration>],
-    load_at: impl Fn(usize) -> i64,
-) -> std::collections::BTreeMap<(SiteId, SiteId), Vec<SiteId>> {
-    let (mut by_load, mut inlets) = (Vec::from_iter(0..placement.site_count()), Vec::<usize>::new());
-    by_load.sort_by_key(|&index| -load_at(index));
-    for index in by_load {
-        if inlets.iter().all(|&inlet| round_trips[inlet][index] > Duration::from_millis(50)) {
-            inlets.push(index);
-        }
-    }
-    let inlet_of = |site| inlets.iter().copied().min_by_key(|&inlet| round_trips[inlet][placement.index(site)]);
-    let edges = placement.sites().flat_map(|writer| placement.audience(writer).into_iter().map(move |it| (writer, it)));
-    let routed = edges.filter_map(|(writer, holder)| Some(((writer, holder), placement.site_at(inlet_of(holder)?))));
-    routed
-        .filter(|&((writer, holder), inlet)| ![writer, holder].contains(&inlet))
-        .map(|(edge, it)| (edge, vec![it]))
-        .collect()
 }
 
 /// The order that a cluster which runs by `in_force` should change to. A file that fixes one has its way.

@@ -93,8 +93,6 @@ pub(crate) struct Leader {
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     deduplicator: Deduplicator,
-    merging: Vec<crate::Output>,
-    merged_at: Moment,
     beat_at: Moment,
     collected_at: Moment,
     wake_at: Moment,
@@ -151,8 +149,6 @@ impl Leader {
             installer: Installer::default(),
             admissions: BTreeMap::new(),
             deduplicator: Deduplicator::default(),
-            merging: Vec::new(),
-            merged_at: now,
             beat_at: now,
             collected_at: now,
             wake_at: now,
@@ -479,8 +475,6 @@ impl Leader {
             // A commit may have made the next entry due.
             self.wake_at = self.wake_at.min(self.pending.seal_at(host.entry_interval));
         }
-        let merge_at = self.pass_on_merged(host);
-        self.wake_at = self.wake_at.min(merge_at);
         let is_beat = host.now >= self.beat_at;
         self.sender.note_marks(host.replica.state.frontier.own.marks, &self.clocks, is_beat);
         if is_beat {

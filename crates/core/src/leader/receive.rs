@@ -235,7 +235,7 @@ impl Leader {
     }
 
     /// It goes by the committed plan: a step that is only proposed may never be, and must not keep rows from other sites.
-    fn relay(&mut self, host: &mut Host, packet: &Packet) {
+    fn relay(&self, host: &mut Host, packet: &Packet) {
         let plan = &host.replica.context.plan;
         let mut by_hop: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
         for &destination in &packet.destinations {
@@ -248,19 +248,10 @@ impl Leader {
             let Some(leader) = self.contacts.leader(hop) else { continue };
             let sites: Sites = destinations.iter().map(|destination| destination.site).collect();
             let records = packet.records.iter().filter_map(|record| record.part_for(&sites, &plan.placement));
-            let passed_on = Packet { destinations, records: records.collect(), ..*packet };
-            let waits = self.context.is_sparing(&self.pending.frontier);
-            let outputs = if waits { &mut self.merging } else { &mut *host.outputs };
-            outputs.push(Output::send(leader, Body::Packet(passed_on)));
+            host.outputs.push(Output::send(
+                leader,
+                Body::Packet(Packet { destinations, records: records.collect(), ..*packet }),
+            ));
         }
-    }
-
-    /// Passes on all that has come within a step, so that each site below gets it in one write. Returns when to do so next.
-    pub(super) fn pass_on_merged(&mut self, host: &mut Host) -> tidemark_base::Moment {
-        if host.now >= self.merged_at && !self.merging.is_empty() {
-            self.merged_at = host.now + self.context.tuning.clocks.late_mark_interval;
-            host.outputs.append(&mut self.merging);
-        }
-        if self.merging.is_empty() { tidemark_base::Moment::MAX } else { self.merged_at }
     }
 }
