@@ -39,8 +39,16 @@ impl Message {
             Body::Ping(_) => "pings",
             Body::Packet(_) => "packets",
             Body::Survey(_) | Body::Detoured(_) => "probes",
+            Body::Compare(_) => "comparisons",
             _ => "others",
         }
+    }
+
+    /// If it is a packet: its writer, and the sum of its marks, which rises when any of those does.
+    pub fn marks(&self) -> Option<(tidemark_base::SiteId, u128)> {
+        let Body::Packet(packet) = &self.0 else { return None };
+        let marks = [packet.marks.late, packet.marks.summary, packet.marks.early];
+        Some((packet.writer, marks.map(|mark| u128::from(mark.0)).iter().sum()))
     }
 
     /// Whether it should pass larger messages that were sent before it. These measure the link, or show that it is up.

@@ -31,6 +31,8 @@ pub struct Lines {
     /// Until then, what is sent to or from each of these waits for a handshake.
     connected_at: BTreeMap<SiteId, Duration>,
     pub traffic: Traffic,
+    /// The last marks that have gone over each link, by their writer.
+    marks: BTreeMap<([SiteId; 2], SiteId), u128>,
 }
 
 #[derive(Default)]
@@ -50,6 +52,8 @@ pub struct Traffic {
     pub probes: u64,
     /// Those of detours alone.
     pub detoured: u64,
+    /// Those that compare copies, and packets with new marks. These go by schedules of their own.
+    pub scheduled: u64,
     /// To sites whose line was thin.
     pub thin_bytes: u64,
 }
@@ -73,6 +77,9 @@ impl Lines {
     pub fn cross(&mut self, now: Duration, ends: [SiteId; 2], message: &Message) -> Duration {
         self.traffic.messages += 1;
         self.traffic.probes += u64::from(message.kind() == "probes");
+        let has_new_marks =
+            message.marks().is_some_and(|(writer, it)| self.marks.insert((ends, writer), it) < Some(it));
+        self.traffic.scheduled += u64::from(has_new_marks || message.kind() == "comparisons");
         self.traffic.detoured += u64::from(message.detour_ends().is_some());
         let mut at = ends.iter().filter_map(|site| self.connected_at.get(site)).fold(now, |at, &other| at.max(other));
         for (direction, site) in ends.iter().enumerate() {
@@ -119,7 +126,7 @@ impl Simulation {
     /// Repair must not outlive its fault. For a cluster that has been healed, and has settled. What is usual for it shows once each
     /// leader has been restarted, and so has forgotten all that it was repairing.
     pub(crate) fn check_amplification(&mut self) -> Result<(), Violation> {
-        let Traffic { messages, probes, .. } = self.watch_lines()?;
+        let Traffic { messages, probes, scheduled, .. } = self.watch_lines()?;
         ensure!(
             5 * probes <= messages - probes,
             Progress,
@@ -130,7 +137,9 @@ impl Simulation {
             self.inject(Fault::Start(leader, Return::Intact))?;
             self.settle_sites()?;
         }
-        let usual = self.watch_lines()?.messages;
+        // A restart also moves the schedule of comparisons, and sets the sites' times right, so that more marks may share a packet.
+        let usual = self.watch_lines()?;
+        let usual = usual.messages + scheduled.saturating_sub(usual.scheduled);
         ensure!(5 * messages <= 6 * usual, Progress, "{messages} messages long after the heal, and {usual} are usual");
         Ok(())
     }
@@ -141,7 +150,8 @@ impl Simulation {
         let (before, elections) = (self.traffic(), self.elections());
         self.run_for(WATCHED_FOR)?;
         ensure!(self.elections() == elections, Progress, "elections go on long after the heal");
-        let Traffic { messages, probes, .. } = self.traffic();
-        Ok(Traffic { messages: messages - before.messages, probes: probes - before.probes, ..Traffic::default() })
+        let since = |count: fn(Traffic) -> u64| count(self.traffic()) - count(before);
+        let (messages, probes, scheduled) = (since(|it| it.messages), since(|it| it.probes), since(|it| it.scheduled));
+        Ok(Traffic { messages, probes, scheduled, ..Traffic::default() })
     }
 }
