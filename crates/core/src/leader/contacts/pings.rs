@@ -126,7 +126,8 @@ impl Contacts {
         let is_new_leader = previous.is_none_or(|(term, _)| term < ping.term);
         let is_calling = ping.wants_reply && !contact.is_active(now);
         // After a break, as when a detour has been found, its writes may be close to being refused.
-        let ends_break = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) >= usual_gap);
+        let ends_break =
+            contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) >= usual_gap + contact.slack() / 4);
         if is_new_leader || is_calling || ping.is_question || ends_break && ping.wants_reply {
             self.due.insert(from.site);
         }
