@@ -11,7 +11,7 @@ remedy was most of the load. The simulator and `tidemark fault` had no bandwidth
 | repair | backs off | budget | acts only if |
 | --- | --- | --- | --- |
 | Redial | 20 to 280 ms | 256, then 100 a second, for each node | The kernel has had no answer for 1 s and four measured round trips, or for 30 s on an idle connection. |
-| Search for a detour | To an eighth of its pace, at once on a troubled link | 16 bursts, then one a second, for each site | The link is quiet for longer than its own recent lapses and its excess round trip explain, and no data is arriving. |
+| Search for a detour | To an eighth of its pace, at once on a troubled link | 6 bursts, then one a second, for each site | The link is quiet for longer than its own recent lapses and its excess round trip explain, and no data is arriving. |
 | Survey | Rests of 1 to 15 s | | The trouble is new. |
 | Handover | 12 s to 5 minutes, for slowness | 2, then one in 10 s, for each member | A follower is faster by twice its own noise, on a line that the stream does not fill. |
 | Sending again | After a repeat that is lost too, 8 kB until that arrives | 3 with no reported gap, then one in 3 s, for each holder | |
@@ -75,13 +75,15 @@ One run each unless it says otherwise, on three cores of a machine at a load of 
 
 ## What is left
 
-- **Large records.** A record is never split, and can have 256 kB to 1 MB. Pings wait behind one, so the loading port and the thin one lose each other. Frames that can be interleaved would cure that, in a
-  new format. Reseeds' chunks are as large, and their pacing has no test over a thin line.
-- **Marks wait behind bulk**, since they are in the stream. Nothing slows the load.
-- **A port that is 500 ms slower each way** still refuses the others' bookings for some seconds, until the pings have shown the new round trip. That is for the pings to mend.
-- **Over a round trip of 1.5 s, writes return 12 s after the connection.** The peer falls silent again and again meanwhile. We guess that TCP's slow start delivers the pings in bursts, further apart than the 450 ms of silence.
-- Pings go to all of a site's nodes once it is quiet for 150 ms, which triples them on a bad line.
+[The second half](slow-is-not-lost.md) has slow ports, large messages, compression and jitter at 100 ports. After it:
+
+- **Marks wait behind bulk**, since they are in the stream, and nothing slows the load. While a thin line carries a load that does not compress, its port's bookings that read the loading port are refused.
+- **Under load, a port that returns over a very long line is readable late.** At a round trip of 1.5 s, writes that need only its answer return after 6.5 s, but those that read its rows after 13 to 14 s, where 11 are the aim.
+  Its backlog goes through TCP's slow start and our own, and the clocks then take it back at half speed.
+- A line that suddenly gains well over 500 ms each way, or that gains only on the way *to* a port, is taken for lost until its first late ping or echo.
+- Over a round trip of 1 s every booking that reads the port's rows must ask it: [`slow_uplink_stops_plain_bookings`](bugs/slow_uplink_stops_plain_bookings.md).
+- At the onset of jitter, repair is over a fifth of the usual traffic for 10 s. Over 30 s it is a ninth, not counting a sixth more pings and packets.
 - A connection's patience is measured once, at its handshake. One that is open when its line becomes over a second longer is made again.
-- The check of amplification compares probes with the other messages of the same 3 s. It would miss too many pings or packets.
-- Not run: the start of 100 ports on separate machines, jitter at 100 ports, the lines under `"carry"`, and 20,000 seeds. Compression was not tried.
-- Untouched: `slow_uplink_stops_plain_bookings`, `overloaded_site_gets_others_refused`, `slow_store_keeps_the_lead` and `one_full_disk_stops_site`.
+- `tidemark fault` queues whole frames for its thin line, so there pings still wait behind a large message.
+- Still open: [`overloaded_site_gets_others_refused`](bugs/overloaded_site_gets_others_refused.md) and [`one_full_disk_stops_site`](bugs/one_full_disk_stops_site.md).
+- Not run: the start of 100 ports on separate machines, and 20,000 seeds. The simulator has no dialing, so its start of 100 ports says nothing of that.

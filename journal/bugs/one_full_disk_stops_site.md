@@ -15,4 +15,6 @@ S restarts, the old K thaws, and they reach only each other. Both are in just th
 
 **What was considered.** Trusting a lock on K's folder, or the machine's name, to show that the old process is dead: a copy of a virtual machine has both. Giving up 2 would stop a site in a far commoner case.
 
+A place for the claim that is allocated beforehand, and overwritten in place, would serve on most disks that are only full. It would not on one that hangs, or copies on write, and is not built.
+
 **Test.** `tests/defects/disks/one_full_disk_stops_site.py`, which is expected to fail. It also demands that the site goes on with all its rows afterwards.

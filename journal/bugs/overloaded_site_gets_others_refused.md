@@ -8,6 +8,7 @@
 The other two codes seem to come from turns of the leader's thread that are as long as an election timeout. That has not been traced.
 
 **What was tried.** Four other causes are fixed. Granting no lease to a clock that is 300 or 600 ms behind made no clear difference, but that was tried before [free rows](free_rows_hold_the_clock.md) were fixed.
+Since blocks wait for a window and hold no clock for long, five runs on three cores had 0, 2, 24, 35 and 72 of `55T02`, where one had 353 before, and neither of the other two codes.
 Left to try: shedding by the clock's lag, and refusing a new block at its first statement while the leader sheds.
 
 **Test.** `tests/defects/core/overloaded_site_gets_others_refused.py`, which is expected to fail.

@@ -14,4 +14,7 @@
 In the second, A answers a closing within 1.8 s, as it must, and B hears of it 1.5 s later. A booking that begins in between must not commit at once. B cannot tell the runs apart, so it may not in the first either.
 Local bookings would take a longer wait for every closing, or trust in the wall clocks. The fix that caused this stays, since it ended a wrong answer.
 
+**Looked at again,** once [silence followed the line](../slow-is-not-lost.md). An assurance could last for the round trip and half a second. But each closing at every writer would then wait that long for a slow holder, and past
+1.8 s from a round trip of 1.3 s. That spreads one port's line to all the others, so it was not built. The script gives 704 ms and five refusals, as before.
+
 **Test.** The script of this name, which is expected to fail.
