@@ -40,6 +40,17 @@ pub trait Access: ClusterView {
         self.scan(span, direction, limit)
     }
 
+    /// A quicker way to the first rows of `span`, for a statement that reads many. If it gives nothing, it has read nothing.
+    /// A `summary` is as in [`Self::scan_summaries`].
+    fn scan_packed(
+        &mut self,
+        (_span, _direction, _limit): (&Span, Direction, usize),
+        _summary: Option<&Summary>,
+        _packing: crate::Packing,
+    ) -> Result<Option<crate::PackedPage>, Stop> {
+        Ok(None)
+    }
+
     /// For `keys` that have just been read: what lets [`Self::read_again`] tell that they are unchanged, if anything can.
     fn mark_catalog(&self, _keys: &CatalogKeys) -> Option<CatalogMark> {
         None

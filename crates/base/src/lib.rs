@@ -17,6 +17,7 @@ mod key;
 mod logging;
 mod memory;
 mod names;
+mod packed;
 mod placement;
 mod plan;
 mod plan_spec;
@@ -44,6 +45,7 @@ pub use key::{Fragment, Keys, Span, TableId};
 pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
+pub use packed::{Pack, PackedPage, PackedRow, Packing};
 pub use placement::{
     Copies, Cut, EarlierTenures, Gathering, Heirs, Holding, LastUpdates, Lineage, Loss, Mode, PartSet, Placement,
     PlacementSpec, Remains, Stage, StreamEnd, Survivor, Withheld,

@@ -3,9 +3,10 @@
 //! The core only reads. What it wants written it hands to its driver as a [`Batch`].
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Position, Span};
+use tidemark_base::{Direction, Pack, PackedRow, Position, Span};
 use tidemark_wire::stream::Version;
 
 use crate::{DiskError, LogIndex, Retention};
@@ -84,6 +85,11 @@ pub trait Store: Send + Sync {
         self.get(key, at)
     }
 
+    /// A pack of the newest versions at the end of `span` where a scan in `direction` begins, if it has one or `may_pack` and can.
+    fn pack(&self, _span: &Span, _direction: Direction, _may_pack: bool) -> Result<Option<Arc<Pack>>, DiskError> {
+        Ok(None)
+    }
+
     /// The part of `span` that a scan in `direction` would come to first, if it is known that no key there has a row. The newest version
     /// of each is then a deletion, at or before the position that comes with it.
     fn gap(&self, _span: &Span, _direction: Direction) -> Option<(Span, Position)> {
@@ -109,6 +115,19 @@ pub trait Store: Send + Sync {
 
     /// Visits the records from `start` up to but not including `end`.
     fn records(&self, start: &[u8], end: &[u8], direction: Direction, visit: Visit<Bytes>) -> Result<(), DiskError>;
+}
+
+/// Packs as much of `span` as fits, from its start.
+pub fn read_pack(store: &dyn Store, span: &Span) -> Result<Pack, DiskError> {
+    let mut pack =
+        Pack::new(Span { start: Bytes::copy_from_slice(&span.start), end: Bytes::copy_from_slice(&span.end) });
+    store.scan(span, Position::MAX, Direction::Forward, &mut |key, Version { position, number, value }| {
+        let (is_deletion, value) = (value.is_none(), value.as_deref().unwrap_or_default());
+        let fits = pack.push(PackedRow { key, value, is_deletion, version: number, position });
+        if fits { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    pack.finish();
+    Ok(pack)
 }
 
 /// Writes to the store, made all at once or not at all, in the order of their fields. Only `versions` may go ahead of the

@@ -40,7 +40,7 @@ mod waits;
 
 pub use background::{BackgroundJob, BackgroundResult};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
-pub use disk::{Batch, Damage, LongValue, Part, RecordWrite, Remedy, Store, Visit, WriteKind};
+pub use disk::{Batch, Damage, LongValue, Part, RecordWrite, Remedy, Store, Visit, WriteKind, read_pack};
 pub use driver::{Apply, Input, Load, Message, Output, Patience, Replacement, Setup};
 #[cfg(debug_assertions)]
 pub use holding_back::hold_back_steps;

@@ -65,6 +65,16 @@ impl MemoryStore {
 }
 
 impl Store for MemoryStore {
+    fn pack(
+        &self,
+        span: &Span,
+        direction: Direction,
+        may_pack: bool,
+    ) -> Result<Option<std::sync::Arc<tidemark_base::Pack>>, DiskError> {
+        let pack = (may_pack && direction == Direction::Forward).then(|| crate::read_pack(self, span)).transpose()?;
+        Ok(pack.filter(|pack| !pack.span.is_empty()).map(Into::into))
+    }
+
     fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
         Ok(read(&self.0).rows.get(key).and_then(|versions| newest(versions, at)))
     }

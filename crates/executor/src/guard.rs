@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fragment, Keeper, LaneTerms, Page,
-    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, adapter,
+    Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fragment, Keeper, LaneTerms,
+    PackedPage, Packing, Page, Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
+    TableId, adapter,
 };
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
@@ -228,6 +229,20 @@ impl Access for Guard<'_> {
     ) -> Result<Page<(Bytes, Row)>, Stop> {
         let page = in_storage(|| self.inner.scan_summaries(span, direction, limit, summary))?;
         page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
+        Ok(page)
+    }
+
+    fn scan_packed(
+        &mut self,
+        scan: (&Span, Direction, usize),
+        summary: Option<&Summary>,
+        packing: Packing,
+    ) -> Result<Option<PackedPage>, Stop> {
+        let page = in_storage(|| self.inner.scan_packed(scan, summary, packing))?;
+        if let Some((page, Notes { reads, .. })) = page.as_ref().zip(self.notes.as_mut()) {
+            let rows = page.rows().take(READS_MAX.saturating_sub(reads.len()));
+            reads.extend(rows.map(|row| Read { key: Bytes::copy_from_slice(row.key), written: Some(row.position) }));
+        }
         Ok(page)
     }
 

@@ -13,6 +13,8 @@ pub fn open_files_max(memory_bytes: usize) -> usize {
 pub(crate) struct Budget {
     /// Half. It holds indexes and filters too, and is shared by a store and the snapshot that replaces it.
     pub block_cache: Cache,
+    /// The packs of long scans may borrow half of it.
+    pub block_cache_bytes: usize,
     /// A thirty-second each, for up to [`Budget::WRITE_BUFFERS_MAX`] in each of two column families.
     pub write_buffer_bytes: usize,
     /// Three thirty-seconds.
@@ -35,6 +37,7 @@ impl Budget {
         let bytes = memory_bytes.max(4 << 20);
         Self {
             block_cache: Cache::new_hyper_clock_cache(bytes / 2, 0),
+            block_cache_bytes: bytes / 2,
             write_buffer_bytes: (bytes / 32).min(128 << 20),
             row_cache_bytes: bytes / 32 * 3,
             dirty_bytes: bytes / 8,

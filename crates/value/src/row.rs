@@ -110,6 +110,20 @@ impl<'a> Reader<'a> {
         self.split().and_then(|(tag, payload)| decode(tag, payload)).ok_or_else(|| SqlError::corrupt("row"))
     }
 
+    /// The same in the place of another value. An integer that replaces another drops nothing.
+    #[inline]
+    pub fn read_into(&mut self, place: &mut Value) -> Result<()> {
+        let read = self.split().and_then(|(tag, payload)| {
+            match tag {
+                SMALL_INTEGER.. => place.set_int((tag - SMALL_INTEGER).into()),
+                INTEGER..=INTEGER_LAST => place.set_int(signed(payload)?),
+                _ => *place = decode(tag, payload)?,
+            }
+            Some(())
+        });
+        read.ok_or_else(|| SqlError::corrupt("row"))
+    }
+
     /// The next of an array's elements, unless it is malformed or an array itself.
     #[inline]
     pub(crate) fn read_element(&mut self) -> Option<Value> {

@@ -108,6 +108,14 @@ impl Value {
     }
 
     #[inline]
+    pub fn set_int(&mut self, number: i64) {
+        match self {
+            Self::Int(own) => *own = number,
+            other => *other = Self::Int(number),
+        }
+    }
+
+    #[inline]
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null)
     }

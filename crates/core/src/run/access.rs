@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tidemark_base::{
     Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fate, Fragment, Keeper, Keys,
-    LaneTerms, Mode, OwnerId, Page, Placement, Position, Provenance, RequestRecord, Row, SchemaBarrier, Scratch,
-    SiteId, Span, Spill, Stop, Summary, Trace,
+    LaneTerms, Mode, OwnerId, PackedPage, Packing, Page, Placement, Position, Provenance, RequestRecord, Row,
+    SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, Trace,
 };
 
 use super::memo::Scan;
@@ -124,6 +124,15 @@ impl Access for Run<'_> {
         summary: &Summary,
     ) -> Result<Page<(Bytes, Row)>, Stop> {
         self.scan_part(Scan { span: span.clone(), direction, limit }, Some(summary))
+    }
+
+    fn scan_packed(
+        &mut self,
+        scan: (&Span, Direction, usize),
+        summary: Option<&Summary>,
+        packing: Packing,
+    ) -> Result<Option<PackedPage>, Stop> {
+        self.packed_part(scan, summary, packing)
     }
 
     fn mark_catalog(&self, keys: &CatalogKeys) -> Option<CatalogMark> {

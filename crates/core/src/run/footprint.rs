@@ -563,6 +563,11 @@ impl WriteSet {
         replaced
     }
 
+    pub(super) fn may_have_any_in(&self, span: &Span) -> bool {
+        self.rows_from(&span.start).next().is_some_and(|(key, _)| *key < span.end)
+            || !self.shelves.is_empty() && is_index_entry(&span.start)
+    }
+
     /// The rows of `span` as this transaction sees them, given all its `committed` ones.
     pub(super) fn merge(
         &self,

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, ClusterView, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Span, Stop, Summary,
+    Access, ClusterView, Direction, Fragment, Holding, Keys, LayoutId, Mode, PackedPage, Packing, Page, Position, Row,
+    Span, Stop, Summary,
 };
 
 use super::memo::Scan;
@@ -181,6 +182,49 @@ impl<'a> Run<'a> {
             }
         }
         Ok(Page { rows, is_full: false })
+    }
+
+    /// See [`Access::scan_packed`]. A pack has only the store's newest versions, so it serves where this run sees just those.
+    pub(super) fn packed_part(
+        &mut self,
+        (span, direction, limit): (&Span, Direction, usize),
+        summary: Option<&Summary>,
+        packing: Packing,
+    ) -> Result<Option<PackedPage>, Stop> {
+        let (fragment, holding) = (span.fragment(), self.readable(span.fragment())?);
+        // A pack lends whole rows, and the executor must be given no more than a summary.
+        let is_cut_down = summary.is_some() && holding.mode != Mode::Own;
+        if is_cut_down
+            || fragment.is_schema()
+            || !self.away.is_empty()
+            || self.rows.store.gap(span, direction).is_some()
+        {
+            return Ok(None);
+        }
+        let may_pack = packing != Packing::Nothing && !self.rows.is_being_installed(span, self.at);
+        let onward = (may_pack && packing == Packing::Onward && direction == Direction::Forward)
+            .then(|| Span { start: span.start.clone(), end: fragment.span().end });
+        let pack = self
+            .rows
+            .store
+            .pack(onward.as_ref().unwrap_or(span), direction, may_pack)
+            .map_err(|error| self.fail(error))?;
+        let Some(page) = pack.map(|pack| pack.page(span, direction, limit)) else { return Ok(None) };
+        let (newest, covered) = (page.newest(), &page.covered);
+        if newest > self.at || !self.rows.is_only_stored(covered, self.at) || self.writes.may_have_any_in(covered) {
+            return Ok(None);
+        }
+        // To pack them may have taken as long as to scan them.
+        self.spend(GET_UNITS + if may_pack { SCANNED_ROW_UNITS * page.version_count() as u32 } else { 0 })?;
+        self.check_still_held(fragment)?;
+        self.memo.iter_mut().for_each(|memo| memo.note_gap());
+        self.newest_seen = self.newest_seen.max(newest);
+        if let Some(seen) = &mut self.seen {
+            let rows = page.rows().take(SEEN_MAX.saturating_sub(seen.len()));
+            seen.extend(rows.map(|row| (Bytes::copy_from_slice(row.key), row.position)));
+        }
+        self.note_read(holding, Read::whole(Keys::Span(&covered.start, &covered.end)))?;
+        Ok(Some(page))
     }
 
     pub(super) fn committed_page(&mut self, scan: &Scan) -> Result<rows::Page, Stop> {

@@ -72,10 +72,7 @@ impl Rows<'_> {
         limit: usize,
     ) -> Result<Page, DiskError> {
         // A version in memory may be older than the deletion that hides it.
-        let is_only_stored = |gap: &Span| {
-            self.overlay.is_none_or(|overlay| overlay.scan(&gap.start, &gap.end, at, direction).next().is_none())
-                && self.large_updates_through(at).all(|update| update.scan(gap, direction).next().is_none())
-        };
+        let is_only_stored = |gap: &Span| self.is_only_stored(gap, at);
         if span.fragment().is_schema() {
             return self.scan(span, at, direction, limit);
         }
@@ -130,6 +127,19 @@ impl Rows<'_> {
             Some(overlay) => self.merge(stored, overlay.scan(&start, &end, at, direction), direction, limit),
             None => stored,
         })
+    }
+
+    /// Whether the store has every version in `span` that a read `at` that position may see.
+    pub fn is_only_stored(&self, span: &Span, at: Position) -> bool {
+        !self.is_overlaid(span, at) && !self.is_being_installed(span, at)
+    }
+
+    pub fn is_being_installed(&self, span: &Span, at: Position) -> bool {
+        self.large_updates_through(at).any(|update| update.scan(span, Direction::Forward).next().is_some())
+    }
+
+    fn is_overlaid(&self, span: &Span, at: Position) -> bool {
+        self.overlay.is_some_and(|it| it.scan(&span.start, &span.end, at, Direction::Forward).next().is_some())
     }
 
     fn large_updates_through(&self, at: Position) -> impl Iterator<Item = &Arc<LargeUpdate>> {

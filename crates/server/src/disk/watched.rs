@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Position, Span};
+use tidemark_base::{Direction, Pack, Position, Span};
 use tidemark_core::{DiskError, Store, Version, Visit};
 use tidemark_store::DiskStore;
 
@@ -42,6 +42,10 @@ impl Store for WatchedStore {
 
     fn gap(&self, span: &Span, direction: Direction) -> Option<(Span, Position)> {
         self.store.gap(span, direction)
+    }
+
+    fn pack(&self, span: &Span, direction: Direction, may_pack: bool) -> Result<Option<Arc<Pack>>, DiskError> {
+        self.store.pack(span, direction, may_pack).inspect_err(|error| self.report(error))
     }
 
     fn look_for_gap(&self, span: &Span) -> Result<(), DiskError> {

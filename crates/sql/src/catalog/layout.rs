@@ -46,11 +46,12 @@ impl Table {
 
     /// Fills in the key columns of `row`.
     pub fn decode_key(&self, encoded: &[u8], placement: &Placement, row: &mut [Value]) -> Checked<()> {
-        decode_key(&self.key, encoded, placement, row)
+        decode_key(&self.key, encoded, Value::text(placement.owner_name(Fragment::of(encoded).owner)), row)
     }
 
     /// Fills in those stored columns of `row` that are `wanted`, which is in the order of `stored` and may end early.
     /// A dropped column reads as NULL, so that its value takes no memory, and an UPDATE does not write it again.
+    #[inline]
     pub fn decode_value(&self, encoded: &[u8], wanted: impl Iterator<Item = bool>, row: &mut [Value]) -> Checked<()> {
         let mut reader = row::Reader::new(encoded);
         for (&column, wanted) in self.stored.iter().zip(wanted) {
@@ -62,7 +63,7 @@ impl Table {
             } else if wanted && self.columns[column].of.user().is_some() {
                 row[column] = self.columns[column].of.revive(reader.read()?)?;
             } else if wanted {
-                row[column] = reader.read()?;
+                reader.read_into(&mut row[column])?;
             } else {
                 reader.skip()?;
             }
@@ -85,8 +86,9 @@ impl Table {
 }
 
 /// Fills in the `columns` of `row` that the key of a row or of an index's entry has. The first is the owner.
-pub fn decode_key(columns: &[usize], encoded: &[u8], placement: &Placement, row: &mut [Value]) -> Checked<()> {
-    row[columns[0]] = Value::text(placement.owner_name(Fragment::of(encoded).owner));
+#[inline]
+pub fn decode_key(columns: &[usize], encoded: &[u8], owner: Value, row: &mut [Value]) -> Checked<()> {
+    row[columns[0]] = owner;
     let mut rest = &encoded[Fragment::BYTES..];
     for &column in &columns[1..] {
         let value = key::decode(&mut rest)?;

@@ -159,6 +159,8 @@ struct Machine<'run> {
     /// Set under `EXPLAIN ANALYZE`, which also shows how many rows and entries have been read.
     profile: Option<Box<profile::Profile>>,
     rows_read: u64,
+    /// How often it has lately looked for a pack in vain.
+    unpacked_pages: u32,
     /// See [`Caller::may_spool`]. Once there is a spool, it has the rows of the answer.
     may_spool: bool,
     spool: Option<Box<Spool>>,
@@ -391,6 +393,7 @@ impl<'run> Machine<'run> {
             spill_above: access.spill_above(),
             profile: None,
             rows_read: 0,
+            unpacked_pages: 0,
             may_spool: false,
             spool: None,
             access,

@@ -44,7 +44,7 @@ impl Machine<'_> {
         let id = match holder {
             Some((columns, encoded)) => {
                 let mut row = vec![Value::Null; table.columns.len()];
-                decode_key(columns, &encoded, self.access.placement(), &mut row)?;
+                decode_key(columns, &encoded, Value::Null, &mut row)?;
                 row.swap_remove(table.key[1])
             }
             None => Value::Uuid(self.context.new_row_id()),

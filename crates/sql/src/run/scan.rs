@@ -1,9 +1,13 @@
 //! Reads a table's rows into slots: a `get` for each whole key, and pages of a `scan` for each range.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
-use tidemark_base::{Detail, Direction, Fragment, Row, Span, Stop, Summary};
+use tidemark_base::{Detail, Direction, Fragment, Packing, Span, Stop, Summary};
+use tidemark_value::Value;
 
 use super::seek::{Key, Pieces};
+use super::snapshot::VisiblePage;
 use super::{BYTES_PER_EIGHTH, Held, Machine};
 use crate::RowVersion;
 use crate::catalog::decode_key;
@@ -11,8 +15,11 @@ use crate::error::{Error, Result};
 use crate::plan::{Expr, Needs, Scan};
 
 const PAGE_ROWS_MAX: u64 = 512;
+/// A range of no more rows is not packed, and a statement that has read no more looks for no pack. That leaves bookings alone.
+const SHORT_ROWS: u64 = 128;
 /// The fewest entries of one page whose rows may be looked for as a range.
 const NEIGHBOURS_MIN: usize = 256;
+const NEIGHBOUR_PAGES_MAX: usize = 4;
 /// The columns of a larger row count as large values.
 pub const LARGE_ROW_BYTES: usize = 16 << 10;
 
@@ -24,6 +31,18 @@ pub struct Reading<'plan> {
     /// Whether the rows are to be written, which makes an owner that is not held one that is not owned.
     pub writing: bool,
 }
+
+/// What all the rows of one owner have in common.
+struct Origin {
+    /// Only if the scan decodes keys.
+    owner: Value,
+    version_offset: u64,
+    /// Whether they were read with a summary that lacks their counters' numbers.
+    is_narrower: bool,
+}
+
+/// A row's key, value and stored version.
+type Found<'row> = (&'row [u8], &'row [u8], u64);
 
 /// Called with each row in its slots, and its key. Returns how many of the rows wanted that one accounts for.
 pub type VisitKey<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>, &[u8]) -> Result<u64>;
@@ -154,9 +173,12 @@ impl<'run> Machine<'run> {
         self.rows_read += 1;
         let narrower = self.narrower(reading.scan, summary, key)?;
         let marked = self.marked(reading.scan, narrower.as_ref().or(summary), key)?;
-        let summary = marked.as_ref().or(narrower.as_ref()).or(summary);
+        let (summary, is_narrower) = (marked.as_ref().or(narrower.as_ref()).or(summary), narrower.is_some());
         match self.visible_row(key, summary).map_err(|error| refused(error, reading.writes_named_owners()))? {
-            Some(row) => self.offer(reading, key, &row, narrower.is_some(), visit),
+            Some(row) => {
+                let origin = Origin { is_narrower, ..self.origin(reading.scan, key) };
+                self.offer(reading, &origin, (key, &row.value, row.version), visit)
+            }
             None => Ok(0),
         }
     }
@@ -182,109 +204,159 @@ impl<'run> Machine<'run> {
         wanted: u64,
         visit: VisitKey<'_, 'run>,
     ) -> Result<u64> {
-        let (mut visited, mut read) = (0u64, 0);
-        let mut may_be_dense = reading.scan.index.is_some() && !reading.scan.is_covered && !reading.writing;
+        let (mut visited, mut read, scan) = (0u64, 0, reading.scan);
+        let mut may_be_dense = scan.index.is_some() && !scan.is_covered && !reading.writing;
+        let mut origin = self.origin(scan, &span.start);
         let mut rest = Some(span).filter(|span| !span.is_empty());
         while let Some(span) = rest.filter(|_| visited < wanted) {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
-            let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
-            let narrower = self.narrower(reading.scan, summary, &span.start)?;
-            let marked = self.marked(reading.scan, narrower.as_ref().or(summary), &span.start)?;
-            let page = self
-                .visible_page(&span, reading.direction, limit, marked.as_ref().or(narrower.as_ref()).or(summary))
-                .map_err(|error| refused(error, reading.writes_named_owners()))?;
-            (read, self.rows_read) = (read + page.rows.len() as u64, self.rows_read + page.rows.len() as u64);
+            let is_long = read >= SHORT_ROWS;
+            let limit = (wanted - visited).max(read / 8).min(if is_long { PAGE_ROWS_MAX } else { SHORT_ROWS }) as usize;
+            let packing = if is_long { Packing::Span } else { Packing::Nothing };
+            let narrower = self.narrower(scan, summary, &span.start)?;
+            let marked = self.marked(scan, narrower.as_ref().or(summary), &span.start)?;
+            let summary = marked.as_ref().or(narrower.as_ref()).or(summary);
+            origin.is_narrower = narrower.is_some();
+            let page = match self.rows_read >= SHORT_ROWS {
+                true => self.quick_page((&span, reading.direction, limit), summary, packing),
+                false => self.visible_page(&span, reading.direction, limit, summary),
+            };
+            let page = page.map_err(|error| refused(error, reading.writes_named_owners()))?;
+            let count = page.count();
+            (read, self.rows_read) = (read + count as u64, self.rows_read + count as u64);
             // Each scan that is under way has a page, and recursion can nest a thousand of them.
             let mut held = Held::new(self.memory);
-            held.add(page.rows.iter().map(|(key, row)| key.len() + row.value.len()).sum())?;
-            let mut near = Vec::new();
-            if may_be_dense && page.rows.len() >= NEIGHBOURS_MIN {
-                near = self.neighbours(reading.scan, &page.rows)?;
-                held.add(near.iter().map(|(key, row)| key.len() + row.value.len()).sum())?;
-                may_be_dense = near.len() >= page.rows.len() / 2;
-            }
-            for (key, row) in &page.rows {
-                let count = match reading.scan.index {
-                    None => self.offer(reading, key, row, narrower.is_some(), visit)?,
-                    Some(_) if reading.scan.is_covered => self.offer_entry(reading, key, &row.value, visit)?,
-                    Some(_) => {
-                        let key = indexed_row(reading.scan, key, &row.value);
-                        match near.binary_search_by(|(other, _)| other[..].cmp(&key)) {
-                            Ok(at) => self.offer(reading, &key, &near[at].1, false, visit)?,
-                            Err(_) => self.read_key(reading, None, &key, visit)?,
-                        }
-                    }
-                };
-                visited = count.saturating_add(visited);
-                if visited >= wanted {
-                    return Ok(visited);
+            held.add(page.footprint())?;
+            let left = wanted - visited;
+            let offered = match scan.index {
+                None => until(left, page.iter(), |row| self.offer(reading, &origin, row, visit))?,
+                Some(_) if scan.is_covered => {
+                    until(left, page.iter(), |it| self.offer_entry(reading, &origin, it, visit))?
                 }
-            }
-            rest = page.rest;
+                Some(_) if may_be_dense && count >= NEIGHBOURS_MIN => {
+                    self.offer_neighbours(reading, &page, &mut may_be_dense, left, visit)?
+                }
+                Some(_) => until(left, page.iter(), |(key, value, _)| {
+                    self.read_key(reading, None, &indexed_row(scan, key, value), visit)
+                })?,
+            };
+            (visited, rest) = (offered.saturating_add(visited), page.rest);
         }
         Ok(visited)
     }
 
-    /// Those rows of some `entries` that one page of the table has, if the entries are in the order of their rows. An index on the time
+    /// Offers the rows of some `entries`. If those are in the order of their rows, it reads the rows as a range. An index on the time
     /// of making often is, and a scan reads a row in a tenth of the time of a `get`.
     #[inline(never)]
-    fn neighbours(&mut self, scan: &Scan, entries: &[(Bytes, Row)]) -> Result<Vec<(Bytes, Row)>> {
-        let mut keys = Vec::from_iter(entries.iter().map(|(_, entry)| &entry.value[..]));
-        if keys[0] > keys[keys.len() - 1] {
-            keys.reverse();
+    fn offer_neighbours(
+        &mut self,
+        reading: &Reading,
+        entries: &VisiblePage,
+        is_dense: &mut bool,
+        wanted: u64,
+        visit: VisitKey<'_, 'run>,
+    ) -> Result<u64> {
+        let keys = Vec::from_iter(entries.iter().map(|(key, value, _)| indexed_row(reading.scan, key, value)));
+        let (first, last) = (&keys[0], &keys[keys.len() - 1]);
+        let (order, direction) = (first.cmp(last), if first < last { Direction::Forward } else { Direction::Backward });
+        let span = Span { start: Bytes::copy_from_slice(first.min(last)), end: Span::after(first.max(last)) };
+        let mut rest = keys.is_sorted_by(|one, next| one.cmp(next) == order).then_some(span);
+        let (mut pages, mut left, mut held) = (Vec::new(), keys.len() + keys.len() / 4, Held::new(self.memory));
+        while let Some(span) = rest.filter(|_| left > 0 && pages.len() < NEIGHBOUR_PAGES_MAX) {
+            let mut page = self.quick_page((&span, direction, left), None, Packing::Span)?;
+            held.add(page.footprint())?;
+            (left, self.rows_read) = (left.saturating_sub(page.count()), self.rows_read + page.count() as u64);
+            rest = page.rest.take();
+            pages.push(page);
         }
-        if !keys.is_sorted() {
-            return Ok(Vec::new());
+        let (mut near, mut found) = (pages.iter().flat_map(VisiblePage::iter).peekable(), 0);
+        let origin = self.origin(reading.scan, first);
+        let visited = until(wanted, keys.iter(), |key| {
+            loop {
+                match near.peek().map(|row| (row.0.cmp(key), *row)) {
+                    Some((place, _)) if place == order => drop(near.next()),
+                    Some((Ordering::Equal, row)) => {
+                        (found, _) = (found + 1, near.next());
+                        return self.offer(reading, &origin, row, visit);
+                    }
+                    _ => return self.read_key(reading, None, key, visit),
+                }
+            }
+        })?;
+        *is_dense = found >= keys.len() / 2;
+        Ok(visited)
+    }
+
+    /// `key` may be that of an entry.
+    #[inline]
+    fn origin(&self, scan: &Scan, key: &[u8]) -> Origin {
+        let (placement, owner) = (self.access.placement(), Fragment::of(key).owner);
+        Origin {
+            owner: if scan.decodes_key { Value::text(placement.owner_name(owner)) } else { Value::Null },
+            version_offset: scan.table.version_offset(&Fragment { table: scan.table.id, owner }.prefix(), placement),
+            is_narrower: false,
         }
-        let [first, last] = [keys[0], keys[keys.len() - 1]].map(|key| indexed_row(scan, &entries[0].0, key));
-        let span = Span { start: Bytes::copy_from_slice(&first), end: Span::after(&last) };
-        let mut rows = self.visible_page(&span, Direction::Forward, keys.len() + keys.len() / 4, None)?.rows;
-        self.rows_read += rows.len() as u64;
-        rows.retain(|(key, _)| keys.binary_search(&&key[Fragment::BYTES..]).is_ok());
-        Ok(rows)
     }
 
     /// The same as [`Self::offer`], with only the columns that an entry of the scan's index has.
-    fn offer_entry(&mut self, reading: &Reading, key: &[u8], value: &[u8], visit: VisitKey<'_, 'run>) -> Result<u64> {
+    #[inline]
+    fn offer_entry(
+        &mut self,
+        reading: &Reading,
+        origin: &Origin,
+        (key, value, _): Found,
+        visit: VisitKey<'_, 'run>,
+    ) -> Result<u64> {
         let scan = reading.scan;
         self.spend(4 + key.len() / BYTES_PER_EIGHTH)?;
         if scan.decodes_key {
-            decode_key(scan.key(), key, self.access.placement(), &mut self.slots[self.frame + scan.row..])?;
+            decode_key(scan.key(), key, origin.owner.clone(), &mut self.slots[self.frame + scan.row..])?;
         }
         if self.passes(reading.filter)? { visit(self, &indexed_row(scan, key, value)) } else { Ok(0) }
     }
 
-    /// Visits a row if it passes the filter. It `is_narrower` if it was read with a summary that lacks its counters' numbers.
+    /// Visits a row if it passes the filter.
     #[inline]
     fn offer(
         &mut self,
         reading: &Reading,
-        key: &[u8],
-        row: &Row,
-        is_narrower: bool,
+        origin: &Origin,
+        (key, value, version): Found,
         visit: VisitKey<'_, 'run>,
     ) -> Result<u64> {
         let Scan { table, decodes_key, decodes, .. } = reading.scan;
-        self.spend(2 + decodes.len() + row.value.len() / BYTES_PER_EIGHTH)?;
+        self.spend(2 + decodes.len() + value.len() / BYTES_PER_EIGHTH)?;
         let slots = &mut self.slots[self.frame + reading.scan.row..];
         if *decodes_key {
-            table.decode_key(key, self.access.placement(), slots)?;
+            decode_key(&table.key, key, origin.owner.clone(), slots)?;
         }
-        table.decode_value(&row.value, decodes.iter().copied(), slots)?;
-        slots[table.columns.len()] =
-            (table.version_offset(key, self.access.placement()) + row.version).cast_signed().into();
-        if row.value.len() > LARGE_ROW_BYTES {
+        table.decode_value(value, decodes.iter().copied(), slots)?;
+        slots[table.columns.len()].set_int((origin.version_offset + version).cast_signed());
+        if value.len() > LARGE_ROW_BYTES {
             slots[..table.columns.len()].iter().try_for_each(|value| self.large_values.add(value))?;
         }
         if self.has_counters && !reading.scan.numbers.is_empty() {
-            self.show_scanned(reading.scan, key, is_narrower)?;
+            self.show_scanned(reading.scan, key, origin.is_narrower)?;
         }
         if !self.passes(reading.filter)? {
             return Ok(0);
         }
         visit(self, key)
     }
+}
+
+/// Offers `rows` until they have accounted for those that are `wanted`, and returns for how many they have.
+#[inline]
+fn until<T>(wanted: u64, rows: impl Iterator<Item = T>, mut offer: impl FnMut(T) -> Result<u64>) -> Result<u64> {
+    let mut visited = 0u64;
+    for row in rows {
+        visited = offer(row)?.saturating_add(visited);
+        if visited >= wanted {
+            break;
+        }
+    }
+    Ok(visited)
 }
 
 impl Reading<'_> {

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Row, Span, Summary};
+use tidemark_base::{Direction, PackedPage, Packing, Row, Span, Summary};
 
 use super::locked_rows::note_write;
 use super::scan::refusal;
@@ -19,6 +19,9 @@ use super::{Held, Machine};
 use crate::catalog::Table;
 use crate::error::Result;
 use crate::spelling;
+
+/// A pack costs as much as 50 seeks. So packs that are made for short ranges add no more than 40% to those, if none is ever used.
+const SEEKS_A_PACK: u32 = 128;
 
 /// The snapshots of the statements under way.
 #[derive(Default)]
@@ -40,7 +43,30 @@ struct Snapshot<'run> {
 /// Some rows of a span, in the order of the reading, and the part of the span that is still to be read.
 pub struct VisiblePage {
     pub rows: Vec<(Bytes, Row)>,
+    /// If it is set, it has all the rows.
+    packed: Option<PackedPage>,
     pub rest: Option<Span>,
+}
+
+impl VisiblePage {
+    /// Each row's key, value and version.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8], u64)> {
+        let (mut packed, mut own) = (self.packed.as_ref().map(PackedPage::rows), self.rows.iter());
+        std::iter::from_fn(move || match &mut packed {
+            Some(packed) => packed.next().map(|row| (row.key, row.value, row.version)),
+            None => own.next().map(|(key, row)| (&key[..], &row.value[..], row.version)),
+        })
+    }
+
+    pub fn count(&self) -> usize {
+        self.packed.as_ref().map_or(self.rows.len(), PackedPage::row_count)
+    }
+
+    pub fn footprint(&self) -> usize {
+        let own = self.rows.iter().map(|(key, row)| key.len() + row.value.len()).sum();
+        self.packed.as_ref().map_or(own, PackedPage::footprint)
+    }
 }
 
 impl Snapshots<'_> {
@@ -135,6 +161,28 @@ impl Machine<'_> {
         }
     }
 
+    /// As [`Self::visible_page`], but from a pack if it can. Only [`VisiblePage::iter`] then shows the rows.
+    #[inline(never)]
+    pub fn quick_page(
+        &mut self,
+        (span, direction, limit): (&Span, Direction, usize),
+        summary: Option<&Summary>,
+        packing: Packing,
+    ) -> Result<VisiblePage> {
+        let packing = match packing {
+            Packing::Nothing if self.unpacked_pages >= SEEKS_A_PACK => Packing::Onward,
+            other => other,
+        };
+        self.unpacked_pages %= SEEKS_A_PACK;
+        if !self.snapshots.hides_write_in(&span.fragment().prefix())
+            && let Some(page) = self.access.scan_packed((span, direction, limit), summary, packing)?
+        {
+            return Ok(VisiblePage { rows: Vec::new(), rest: page.rest_of(span), packed: Some(page) });
+        }
+        self.unpacked_pages += 1;
+        self.visible_page(span, direction, limit, summary)
+    }
+
     /// About `limit` rows of `span`, as the current statement sees them. A page may be empty without being the last.
     pub fn visible_page(
         &mut self,
@@ -168,7 +216,7 @@ impl Machine<'_> {
             );
             self.spend(16 * (written + rows.len()))?;
         }
-        Ok(VisiblePage { rows, rest })
+        Ok(VisiblePage { rows, packed: None, rest })
     }
 
     /// Returns the row's stored version, which it may have `brought` from another key.

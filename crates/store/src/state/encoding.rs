@@ -50,9 +50,9 @@ pub struct ValueHeader {
 pub fn bound(bound: &[u8]) -> Key {
     let (fragment, rest) = bound.split_at(bound.len().min(Fragment::BYTES));
     let mut escaped = Key::from_slice(fragment);
-    for &byte in rest {
-        escaped.push(byte);
-        if byte == 0 {
+    for part in rest.split_inclusive(|&byte| byte == 0) {
+        escaped.extend_from_slice(part);
+        if part.last() == Some(&0) {
             escaped.push(u8::MAX);
         }
     }

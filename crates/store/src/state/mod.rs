@@ -15,6 +15,7 @@ mod generation;
 mod iterators;
 mod manifest;
 mod options;
+mod packs;
 mod quota;
 mod read;
 mod scrub;
@@ -48,6 +49,7 @@ pub struct DiskStore {
     database: Arc<Database>,
     quota: Quota,
     gaps: gaps::Gaps,
+    packs: packs::Packs,
     /// Why it could be opened only for reading, if that was for lack of room.
     no_room: Option<String>,
     /// Set once a snapshot has replaced this store.
@@ -63,6 +65,7 @@ impl DiskStore {
         self.check_room()?;
         let written = self.database.write(batch);
         self.gaps.note_written(batch.versions.iter().map(|(key, _)| key));
+        self.packs.note_written(batch);
         written.map_err(|error| self.quota.reconsider(error))
     }
 
@@ -70,6 +73,9 @@ impl DiskStore {
     pub fn try_write(&self, batch: &Batch) -> bool {
         let is_written = self.no_room.is_none() && self.database.try_write(batch);
         self.gaps.note_written(batch.versions.iter().map(|(key, _)| key));
+        if is_written {
+            self.packs.note_written(batch);
+        }
         is_written
     }
 
@@ -114,6 +120,7 @@ impl DiskStore {
         let upkeep = Upkeep::start(database.clone()).at(path)?;
         Ok(Self {
             upkeep: Some(upkeep),
+            packs: packs::Packs::new(budget),
             database,
             quota: Quota::new(path, budget),
             gaps: gaps::Gaps::default(),
@@ -127,6 +134,7 @@ impl DiskStore {
         let database = Arc::new(Database::open(path, budget, Mode::Read)?);
         Ok(Self {
             upkeep: None,
+            packs: packs::Packs::new(budget),
             database,
             quota: Quota::new(path, budget),
             gaps: gaps::Gaps::default(),

@@ -10,9 +10,10 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Position, Span, allocated};
+use tidemark_base::{Direction, Pack, Position, Span, allocated};
 use tidemark_core::{DiskError, Store, Version, Visit};
 
 use super::cache::Lookup;
@@ -30,6 +31,13 @@ impl Store for DiskStore {
 
     fn get_once(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
         self.find(key, at, false)
+    }
+
+    fn pack(&self, span: &Span, direction: Direction, may_pack: bool) -> Result<Option<Arc<Pack>>, DiskError> {
+        match self.packs.at_end_of(span, direction) {
+            None if may_pack && direction == Direction::Forward => allocated::apart(|| self.packs.make(span, self)),
+            kept => Ok(kept),
+        }
     }
 
     fn gap(&self, span: &Span, direction: Direction) -> Option<(Span, Position)> {
@@ -116,6 +124,9 @@ impl DiskStore {
             Lookup::Exact(version) => return Ok(version),
             Lookup::Partial(cached, miss) => (cached, miss.filter(|_| fills_cache)),
         };
+        if let Some(packed) = self.packs.get(key, at) {
+            return Ok(packed);
+        }
         let stored = self.database.iterators.with(Kind::Row, |iterator| {
             let mut newest_through = |position| {
                 self.database.waits.time(|| iterator.seek(encoding::version_key(encoding::row(key), position)));

@@ -112,6 +112,20 @@ impl Model {
                         self.read(&self.store, &span, position, limit)
                     );
                 }
+                // Earlier reads have left packs, and the writes since must have dropped them.
+                for direction in [Direction::Backward, Direction::Forward].into_iter().filter(|_| !span.is_empty()) {
+                    let Some(pack) = store.pack(&span, direction, true).unwrap() else { continue };
+                    let (page, mut due) = (pack.page(&span, direction, limit), Vec::new());
+                    let note = &mut |key: &[u8], Version { position, value, .. }| {
+                        due.extend(value.map(|value| (key.to_vec(), value.to_vec(), position)));
+                        std::ops::ControlFlow::Continue(())
+                    };
+                    self.store.scan(&page.covered, Position::MAX, direction, note).unwrap();
+                    let is_kept = |(key, _, at): &(Vec<u8>, _, _)| !self.retention.is_obsolete(key, *at, None);
+                    let rows = page.rows().map(|row| (row.key.to_vec(), row.value.to_vec(), row.position));
+                    assert!(rows.filter(is_kept).eq(due.into_iter().filter(is_kept)), "{:?}", page.covered);
+                    assert!(page.rows().all(|row| row.position <= page.newest()));
+                }
                 // Earlier reads have left gaps too, and the writes since must have cut them.
                 store.look_for_gap(&span).unwrap();
                 let spans = FRAGMENTS

@@ -8,6 +8,7 @@ mod homes;
 mod lanes;
 mod limits;
 mod locks;
+mod long_scans;
 mod messages;
 mod new_storage;
 mod outages;
