@@ -107,7 +107,7 @@ impl State {
                 return self.held_submissions.push(event);
             }
             Event::Input(Input::LogSynced(_)) => self.has_sync = true,
-            Event::Input(Input::Applied(_)) => {}
+            Event::Input(Input::Applied(_)) | Event::FreeSpace(_) => {}
             Event::Input(Input::GrantedRows(..)) => {
                 let due = std::mem::replace(&mut self.announced_at, clock::now()) + ANNOUNCE_INTERVAL;
                 self.held_until = Some(self.held_until.map_or(due, |until| until.min(due)));

@@ -418,6 +418,11 @@ impl Leader {
         Ok(entry)
     }
 
+    /// How long its oldest entry has waited for a majority.
+    pub fn uncommitted_for(&self, now: Moment) -> Duration {
+        self.pending.uncommitted_for(now)
+    }
+
     pub fn has_full_entry(&self) -> bool {
         #[cfg(debug_assertions)]
         if crate::Mistake::FillEntryUntilPoll.is_planted() {

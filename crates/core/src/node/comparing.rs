@@ -48,6 +48,7 @@ impl Node {
         let (view, site) = (&self.replica.view, &self.replica.state);
         let node = NodeState { now, id: self.id, is_serving, is_leading, view, site };
         let result = act(&mut self.comparison, node, &mut effects);
+        self.has_news_for_leader |= !effects.is_empty();
         for effect in effects {
             match effect {
                 Effect::Send(to, message) if to == self.id => self.handle_compare(now, to, message)?,

@@ -51,7 +51,8 @@ impl Node {
                 if let Some(through) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     let (of_all_rows, of_own_rows) =
                         (Sight { through, straggler }, own_rows_through.unwrap_or(tidemark_base::Tick::MAX));
-                    self.members_sight.insert(from.member, MemberSight { of_all_rows, of_own_rows });
+                    let sight = MemberSight { of_all_rows, of_own_rows };
+                    self.has_news_for_leader |= self.members_sight.insert(from.member, sight) != Some(sight);
                 }
                 if let Some(file) = file.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     self.hear_file(now, from.member, file);
@@ -110,6 +111,7 @@ impl Node {
         incarnation: Incarnation,
         message: GatewayMessage,
     ) {
+        self.has_news_for_leader = true;
         if let GatewayMessage::Run { rows: Some(rows), .. } = &message
             && member != self.id.member
         {
@@ -201,6 +203,7 @@ impl Node {
     }
 
     pub(super) fn admit(&mut self, member: u8, incarnation: Incarnation) {
+        self.has_news_for_leader = true;
         let after = self.consensus.seated_after(member);
         if let Some(entry) = self.leader.as_mut().and_then(|leader| leader.admit(member, incarnation, after)) {
             self.consensus.admit(member, incarnation, entry);

@@ -3,6 +3,7 @@
 pub(crate) mod clearance;
 mod comparing;
 mod disks;
+mod dozing;
 mod files;
 mod formats;
 mod forwarding;
@@ -69,6 +70,8 @@ pub struct Node {
     awaited: Option<Vec<SiteId>>,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
+    /// Whether anything has happened that the leader must be polled for. See [`dozing`].
+    has_news_for_leader: bool,
     /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
     led_term: Term,
     /// Requests that came between the election and then.
@@ -120,6 +123,7 @@ impl Node {
             members_files: BTreeMap::new(),
             awaited: Some(Vec::new()),
             leader: None,
+            has_news_for_leader: true,
             led_term: Term(0),
             early_messages: Vec::new(),
             ran_at: setup.now,
@@ -136,6 +140,7 @@ impl Node {
 
     pub fn handle(&mut self, now: Moment, input: Input) -> Result<(), DiskError> {
         self.note_running(now);
+        self.has_news_for_leader |= dozing::may_concern_leader(&input);
         match input {
             Input::Message { from, message } => {
                 let handled = self.handle_direct_message(now, from, message.0);
@@ -224,16 +229,21 @@ impl Node {
         self.resign_if_deposed(now);
         self.start_leading(now);
         self.leader.iter_mut().for_each(Leader::log_conduct);
-        self.hand_over_if_cut_off(now);
-        self.review_detours(now);
+        self.has_news_for_leader |= self.is_leader_due(now);
+        if self.has_news_for_leader {
+            self.hand_over_if_cut_off(now);
+            self.review_detours(now);
+        }
         self.poll_forwarding(now);
 
         for message in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
             self.send_to_leader(now, message);
         }
         self.poll_comparison(now)?;
-        let led = self.lead(now);
-        self.check_store(led)?;
+        if self.has_news_for_leader {
+            let led = self.lead(now);
+            self.check_store(led)?;
+        }
         self.review_clearance();
         self.drain_consensus(now, outputs);
         if self.last_entry.0 != self.consensus.log_extent().1 {
@@ -247,9 +257,12 @@ impl Node {
     /// The second half, which applies what is committed and tells other sites.
     pub fn finish_poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let first_output = outputs.len();
+        let applied = self.replica.state.applied;
         self.apply(now, outputs)?;
-        let published = self.with_leader(now, Leader::publish).transpose();
-        self.check_store(published.map(drop))?;
+        if std::mem::take(&mut self.has_news_for_leader) || self.replica.state.applied != applied {
+            let published = self.with_leader(now, Leader::publish).transpose();
+            self.check_store(published.map(drop))?;
+        }
         self.check_log()?;
         self.complete_outputs(now, outputs, first_output);
         Ok(())

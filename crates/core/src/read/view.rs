@@ -38,7 +38,7 @@ pub struct View {
 }
 
 /// How far the reads at a node or a site see, for the writers that wait for it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Sight {
     /// The last tick that they all see, stragglers apart. A writer waits for this.
     pub through: Tick,
@@ -47,7 +47,7 @@ pub(crate) struct Sight {
 }
 
 /// What another node of the site last said of itself.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct MemberSight {
     pub of_all_rows: Sight,
     /// The last tick that reads of the site's own rows see there. `MAX` before format 11, when it cannot say.

@@ -1,0 +1,30 @@
+//! Which polls leave the [`Leader`](crate::leader::Leader) alone. This only saves work.
+//!
+//! About half of a leading node's turns bring nothing but a follower's acknowledgement, its hello or a sync. Those are Raft's business,
+//! and the leader would look at its clocks, its transactions and every neighbour to find that nothing has changed. It could never count on
+//! such turns, so all that it must do in time is in its `wake_at`. See `journal/a-quiet-site.md`.
+
+use tidemark_base::Moment;
+use tidemark_wire::message::Body;
+
+use super::Node;
+use crate::Input;
+
+/// What a member's message does bring for the leader is noted where that is taken in.
+pub(super) fn may_concern_leader(input: &Input) -> bool {
+    match input {
+        Input::Message { message, .. } => !matches!(message.0, Body::Member { .. }),
+        Input::LogSynced(_) | Input::WallClock(_) => false,
+        _ => true,
+    }
+}
+
+impl Node {
+    /// Whether it must be polled without any news. It measures a slow log by its polls, up to the one that brings the commit.
+    pub(super) fn is_leader_due(&self, now: Moment) -> bool {
+        let prompt = self.context.tuning.clocks.entry_interval;
+        self.leader.as_ref().is_none_or(|leader| {
+            now >= leader.wake_at() || !self.consensus.can_propose() || leader.uncommitted_for(now) > prompt
+        })
+    }
+}
