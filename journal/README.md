@@ -50,6 +50,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Entries that clock themselves, and a leader that rests](self-clocked-entries.md), and [a thrifty quorum](thrifty-quorum.md)
 - [Where the CPU and the memory go](where-the-cpu-goes.md), and [reads that wait for a copy](waiting-reads.md)
 - [Where a booking waits](where-a-booking-waits.md): for cores, more than for disks
+- [What the slowest bookings have in common](the-slowest-bookings.md), and [what is left of the CPU and the memory](what-is-left-of-the-cpu.md)
+- [What a booking and a copied row cost inside a site](inside-a-site.md), and [what an idle second costs](a-quiet-site.md)
 - [A short path for a prepared call](a-short-path.md), and [keeping what prefetching computes](running-ahead.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
 - [Keeping what d723344f stored](stored-data.md)
@@ -77,7 +79,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Whose rows a statement means](scope.md)
 - [Real SQL in the simulator](simulated-sql.md)
 - [Indexes, joins and added columns](indexes.md)
-- [Planning by cost, without widening what a booking reads](planner.md), and [spilling](spilling.md)
+- [Planning by cost, without widening what a booking reads](planner.md), [spilling](spilling.md), and [packs for long scans](long-scans.md)
 - [The SQL of somebody else's application](application-sql.md)
 - [Moving a PostgreSQL database in and out](moving.md)
 - [What an ORM needs, at many sites](relations.md), and [an example application that spreads over them](booking-desk.md)

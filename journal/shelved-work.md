@@ -7,14 +7,14 @@ only its bug fixes are in the product. Its own commits are gone, so the ids that
 | --- | --- |
 | Time zones of sessions | `time-zones.md` |
 | Streamed cursors and answers | `streaming.md` |
-| Packed pages for long scans | `long-scans.md` |
+| Windows for bulk writes | [It is here](long-scans.md). |
 | Chains of runs on hot rows | `running-ahead.md` |
 | Shedding of blocks that pile up | `blocks-under-overload.md` |
-| Less CPU and shorter waits for a booking | `what-is-left-of-the-cpu.md`, `the-slowest-bookings.md` |
 | A shorter watch before a retirement | none |
 | Recorded checks of backups, upgrades and rotations | `checking-backups-and-upgrades.md`, `last-check.md` |
 
-COPY's options have since been taken from it. Those that go by columns' names now wait for format 12, since an older leader would ignore them.
+[Packs for long scans](long-scans.md), [less memory](what-is-left-of-the-cpu.md) and [shorter waits for a booking](the-slowest-bookings.md) are now in the product.
+COPY's options have also since been taken from it. Those that go by columns' names now wait for format 12, since an older leader would ignore them.
 Time zones need such a gate too, and whatever depends on the session's zone must then be kept out of indexes and generated columns.
 
 Its `unsettled.md` has more leads than ours, and two mends of the simulator's checks (`has_suspended` and `before_fill`) are still only there.
