@@ -21,7 +21,7 @@ use tidemark_base::Moment;
 
 use crate::lazy_write::WAITS;
 use crate::wire::Message;
-use crate::{Config, Consensus, EntryId, LogIndex, Output, Term};
+use crate::{Config, Consensus, EntryId, Envelope, LogIndex, Output, Term};
 
 /// The weight of the last commit in [`Thrift::outrun`].
 const WEIGHT: f32 = 0.25;
@@ -79,6 +79,15 @@ impl Thrift {
 
     fn is_thrifty(&self, entry: &eraftpb::Entry) -> bool {
         entry.data.len() <= HELD_ENTRY_BYTES_MAX && self.entries.iter().any(|&(index, _)| index == entry.index)
+    }
+}
+
+impl Output {
+    /// For an append of the term in which the log has been `committed` so far.
+    fn tell_of_commit(&mut self, committed: u64) {
+        if let Self::Send { envelope: Envelope { message: Message::Raft(append), .. }, .. } = self {
+            append.commit = committed;
+        }
     }
 }
 
@@ -175,7 +184,10 @@ impl Consensus {
                 follower.release_through(u64::MAX, outputs);
             }
             if follower.notice_at.take_if(|at| *at <= self.now || !can_propose).is_some() {
+                let first = outputs.len();
                 follower.release_through(committed, outputs);
+                // Or the follower would begin to sync them before it had read the notice.
+                outputs[first..].iter_mut().for_each(|append| append.tell_of_commit(committed));
                 let entry = EntryId { term: Term(log.term(committed).unwrap_or(0)), index: LogIndex(committed) };
                 outputs.extend(self.address(member, Message::Committed(entry)));
             }

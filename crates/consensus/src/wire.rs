@@ -51,7 +51,7 @@ pub(crate) struct RaftMessage {
     #[n(4)]
     pub entries: Vec<LogEntry>,
     #[n(5)]
-    commit: u64,
+    pub commit: u64,
     #[n(6)]
     commit_term: u64,
     #[n(7)]

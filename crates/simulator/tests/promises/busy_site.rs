@@ -77,7 +77,7 @@ fn a_lone_clients_write_is_seen_at_every_member_at_once_and_is_on_every_disk_wit
         spared += 3 - disks(&cluster);
         assert!(disks(&cluster) >= 2 && cluster.run_until(millis(150), |cluster| disks(cluster) == 3)?);
     }
-    assert!(spared >= 15, "{spared}");
+    assert!(spared >= 20, "{spared}");
     cluster.finish().map(drop)
 }
 
@@ -86,12 +86,19 @@ fn one_slow_disk_costs_a_busy_site_only_a_few_entries_two_milliseconds() -> Scri
     for slow in 0..3 {
         let [thrifty, eager] = [true, false].map(|is_thrifty| {
             let mut cluster = start_busy(is_thrifty)?;
-            cluster.inject(Fault::SlowDisk(cluster.roles(TOP)[slow], millis(100)))?;
-            let writes = write_steadily(&mut cluster, &members(TOP), 600)?;
-            let latencies = latencies(&mut cluster, &writes)?;
-            cluster.finish().map(|_| [latencies[300], latencies[599]])
+            let roles = cluster.roles(TOP);
+            cluster.inject(Fault::SlowDisk(roles[slow], millis(100)))?;
+            let writes = write_steadily(&mut cluster, &roles, 600)?;
+            // The slow node's own clients also wait for its store, by chance for up to 35 ms. That would hide all else.
+            let [own, others] = [true, false].map(|is_own| {
+                let chosen = writes.iter().enumerate().filter(|(number, _)| (number % 3 == slow) == is_own);
+                latencies(&mut cluster, &Vec::from_iter(chosen.map(|(_, write)| *write)))
+            });
+            let summary = [latencies(&mut cluster, &writes)?[300], own?[100], others?[399]];
+            cluster.finish().map(|_| summary)
         });
-        let ([median, worst], [eager_median, eager_worst]) = (thrifty?, eager?);
+        let ([median, own, worst], [eager_median, eager_own, eager_worst]) = (thrifty?, eager?);
+        assert!(own < eager_own + millis(3), "slow {slow}: {own:?} against {eager_own:?} at its own node");
         assert!(median < eager_median + millis(1), "slow {slow}: {median:?} against {eager_median:?}");
         assert!(worst < eager_worst + millis(3), "slow {slow}: {worst:?} against {eager_worst:?}");
     }
