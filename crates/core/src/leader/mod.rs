@@ -504,6 +504,7 @@ impl Leader {
         let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
         self.wake_at = self.wake_at.min(self.contacts.next_question_at(now)).min(self.contacts.next_call_at());
+        self.wake_at = self.wake_at.min(self.contacts.next_far_ping_at(now));
         self.wake_at =
             self.wake_at.min(self.fills.poll(host, &self.contacts, &self.sender, self.scheduler.has_work())?);
         self.wake_at = self.wake_at.min(if has_more {

@@ -263,6 +263,12 @@ impl Contacts {
         }
     }
 
+    /// When the next ping is due to a site so far away that one at every beat is too few.
+    pub fn next_far_ping_at(&self, now: Moment) -> Moment {
+        let due_at = |it: &Contact| it.pinged_at + it.ping_interval(now, &self.context.tuning);
+        self.far.iter().map(|site| due_at(&self.sites[site])).min().unwrap_or(Moment::MAX)
+    }
+
     /// At a beat: finds those that cannot wait for the next.
     fn find_due(&mut self, now: Moment, visible_through: impl Fn(SiteId) -> Tick) {
         let heartbeat = self.context.tuning.timeouts.heartbeat;
