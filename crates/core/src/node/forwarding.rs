@@ -75,6 +75,7 @@ impl Node {
             let ready = self.leader.as_ref().map_or(0, |leader| leader.ready_count());
             for (ticket, client, request) in self.inbound.poll(now, &self.context, ready, &mut self.outbox) {
                 self.with_leader(now, |leader, host| leader.hurry_marks(host, client));
+                self.has_news_for_leader = true;
                 self.submit(now, ticket, request);
             }
         }

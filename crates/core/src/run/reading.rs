@@ -219,10 +219,6 @@ impl<'a> Run<'a> {
         self.check_still_held(fragment)?;
         self.memo.iter_mut().for_each(|memo| memo.note_gap());
         self.newest_seen = self.newest_seen.max(newest);
-        if let Some(seen) = &mut self.seen {
-            let rows = page.rows().take(SEEN_MAX.saturating_sub(seen.len()));
-            seen.extend(rows.map(|row| (Bytes::copy_from_slice(row.key), row.position)));
-        }
         self.note_read(holding, Read::whole(Keys::Span(&covered.start, &covered.end)))?;
         Ok(Some(page))
     }
