@@ -78,5 +78,18 @@ These are 77 ordinary queries and bulk writes on 500,000 bookings and 2 million 
 - A first scan is no quicker than before, and a row that is in no cache takes 20 µs or more to fetch.
 - A new foreign key looks each parent up, where a hash table would do.
 
-The simulator's tables are too small for packs or windows. They are checked by the store's model test, by `tests/promises/bulk_work.py` beside PostgreSQL, and by scans among transfers in `tests/sessions/streams.rs`.
+The simulator's tables are too small for packs or windows. They were checked by the store's model test, by bulk work beside PostgreSQL, and by scans among transfers.
 Those scans failed as they should when writes dropped no pack, and when a page's versions were not compared with the reader's position.
+
+## As merged
+
+The packs were taken over as they were, but for one thing: a scan that may be given only a summary of a copy reads no pack, since a pack lends whole rows and counters now rest on that.
+The test of scans among transfers is `tests/sessions/long_scans.rs`. The comparison with PostgreSQL was not run again.
+
+One node's CPU in ms for 500,000 rows, in release builds without LTO that ran side by side on a busy machine:
+
+| | before | after |
+| --- | --- | --- |
+| the first `count(*)` | 261 | **384** |
+| the next two | 270, 234 | 40, 39 |
+| a sum, an average and a maximum, twice | 314, 277 | 103, 94 |

@@ -1,5 +1,7 @@
 # A thrifty quorum
 
+Since this was written, [every entry has become thrifty](inside-a-site.md#each-change), and the spare member waits longer.
+
 **The problem.** Every entry was synced three times, and its commit woke both followers, though two syncs commit it and often only one node has a client in it.
 [Entries 2 ms apart](self-clocked-entries.md) would double that. A lazy third member had been [turned down](cost-of-a-transaction.md) because every commit would then depend on two particular disks.
 
