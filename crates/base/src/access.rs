@@ -178,6 +178,16 @@ pub trait Access: ClusterView {
         unreachable!("this access keeps no undo log")
     }
 
+    /// The writes that follow, and the changes to the scratch, can be taken back as one. Attempts nest, inside one step.
+    fn begin_attempt(&mut self) {
+        unreachable!("this access keeps no undo log")
+    }
+
+    /// Ends the latest attempt. Unless it `is_kept`, its writes are taken back. What it read still counts as read.
+    fn end_attempt(&mut self, _is_kept: bool) {
+        unreachable!("this access keeps no undo log")
+    }
+
     /// Lets every site reclaim the rows of a table that no later transaction can name. This is a write to the schema. An earlier
     /// change must have removed the name, and this one must follow [`SchemaBarrier::AllSites`], unless changes are immediate.
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {

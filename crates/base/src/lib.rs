@@ -7,6 +7,7 @@ mod access;
 pub mod adapter;
 mod address;
 pub mod allocated;
+mod attempts;
 mod backup;
 mod catalog_reads;
 mod cluster_view;
@@ -36,6 +37,7 @@ pub use access::{
     SchemaBarrier, Spill, Stop, Trace, Verdict,
 };
 pub use address::{Address, NodeAddresses};
+pub use attempts::Attempts;
 pub use backup::BackupSettings;
 pub use catalog_reads::{CatalogKeys, CatalogMark};
 pub use cluster_view::{ClusterView, CopyState, Keeper, LaneTerms};

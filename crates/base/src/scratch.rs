@@ -15,6 +15,7 @@ pub struct Scratch {
     undo_log: Vec<(usize, Bytes, Option<Bytes>)>,
     step: Option<usize>,
     bytes: usize,
+    attempts: crate::Attempts<Bytes>,
 }
 
 impl Scratch {
@@ -35,6 +36,7 @@ impl Scratch {
     pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
         self.bytes += ENTRY_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
         let before = self.replace(key.clone(), value);
+        self.attempts.note(&key, || before.clone());
         self.undo_log.extend(self.step.map(|step| (step, key, before)));
     }
 
@@ -60,6 +62,17 @@ impl Scratch {
     /// See [`crate::Access::undo_from`].
     pub fn undo_from(&mut self, first: usize) {
         while let Some((_, key, before)) = self.undo_log.pop_if(|(step, ..)| *step >= first) {
+            self.replace(key, before);
+        }
+    }
+
+    /// See [`crate::Access::begin_attempt`].
+    pub fn begin_attempt(&mut self) {
+        self.attempts.begin();
+    }
+
+    pub fn end_attempt(&mut self, is_kept: bool) {
+        for (key, before) in self.attempts.end(is_kept) {
             self.replace(key, before);
         }
     }

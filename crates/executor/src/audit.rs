@@ -71,9 +71,12 @@ impl Written {
         if self.undone.has(call) {
             return;
         }
+
         self.rows += guard.rows_written;
         if is_large_write(guard.rows_written, self.rows) {
             self.large.push((call, self.rows));
+        } else if guard.has_written_schema {
+            self.large.push((call, 0));
         }
     }
 }
@@ -88,10 +91,10 @@ impl Audit {
         let (mut is_new, undone) = (None, Undone::of(&program.calls));
         for (index, call) in program.calls.iter().enumerate() {
             let place = report.large_writes.binary_search_by_key(&index, |&(call, _)| call);
-            let rows = place.ok().map(|place| report.large_writes[place].1);
+            let rows = place.ok().map(|place| report.large_writes[place].1).filter(|&rows| rows > 0);
             let is_sent = matches!(call.input, Input::Parameters(_) | Input::Copy(_));
             if is_sent
-                && (rows.is_some() || call.statement.changes_schema())
+                && (place.is_ok() || call.statement.changes_schema())
                 && !undone.has(index)
                 && *is_new.get_or_insert_with(|| self.remember(program))
             {

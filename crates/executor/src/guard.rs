@@ -42,6 +42,7 @@ pub struct Guard<'a> {
     /// Whether it has let through a write to anything but the schema.
     pub has_written_rows: bool,
     pub has_written_any: bool,
+    pub has_written_schema: bool,
     /// How many times it has let a table's row be written.
     pub rows_written: u64,
     notes: Option<Notes>,
@@ -81,6 +82,7 @@ impl<'a> Guard<'a> {
             has_denied_schema: false,
             has_written_rows: false,
             has_written_any: false,
+            has_written_schema: false,
             rows_written: 0,
             notes: None,
             stopwatch: None,
@@ -127,6 +129,7 @@ impl<'a> Guard<'a> {
         }
         self.has_written_rows |= !is_schema;
         self.has_written_any = true;
+        self.has_written_schema |= is_schema;
         Ok(self.inner)
     }
 }
@@ -337,6 +340,14 @@ impl Access for Guard<'_> {
 
     fn first_deleted(&self, span: &Span) -> Option<Bytes> {
         in_storage(|| self.inner.first_deleted(span))
+    }
+
+    fn begin_attempt(&mut self) {
+        self.inner.begin_attempt();
+    }
+
+    fn end_attempt(&mut self, is_kept: bool) {
+        self.inner.end_attempt(is_kept);
     }
 
     fn fence_catalog_writes(&mut self, are_fenced: bool) {

@@ -218,6 +218,7 @@ pub struct Report {
     #[n(8)]
     pub other_destinations: Option<Box<Destinations>>,
     /// The calls of a finished run that are [large writes](crate::is_large_write), each with the rows written up to its end.
+    /// With none, a call is one that has changed the catalog, which the text of a `DO` does not tell.
     #[cbor(skip)]
     pub large_writes: Vec<(usize, u64)>,
 }
@@ -415,7 +416,14 @@ impl Statement {
     pub fn looks_like_write(&self) -> bool {
         let is_verb = |word: &str| ["INSERT", "UPDATE", "DELETE"].iter().any(|verb| verb.eq_ignore_ascii_case(word));
         let mut words = self.text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-        self.is_write() || self.starts_with(&["WITH", "DO"]).is_some() && words.any(is_verb)
+        self.is_write()
+            || self.starts_with(&["CALL"]).is_some()
+            || self.starts_with(&["WITH", "DO"]).is_some() && words.any(is_verb)
+    }
+
+    /// The body of a `DO` may have DDL too, which only its run finds out.
+    pub fn may_change_schema(&self) -> bool {
+        self.changes_schema() || self.starts_with(&["DO"]).is_some()
     }
 
     pub fn changes_schema(&self) -> bool {

@@ -199,6 +199,20 @@ pub enum Tag {
     AlterDomain,
     #[n(115)]
     DropDomain,
+    #[n(116)]
+    CreateTrigger,
+    #[n(117)]
+    AlterTrigger,
+    #[n(118)]
+    DropTrigger,
+    #[n(119)]
+    Call,
+    #[n(120)]
+    CreateProcedure,
+    #[n(121)]
+    AlterProcedure,
+    #[n(122)]
+    DropProcedure,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -295,6 +309,13 @@ impl fmt::Display for Tag {
             Self::DropSchema => formatter.write_str("DROP SCHEMA"),
             Self::TruncateTable => formatter.write_str("TRUNCATE TABLE"),
             Self::Grant => formatter.write_str("GRANT"),
+            Self::CreateTrigger => formatter.write_str("CREATE TRIGGER"),
+            Self::AlterTrigger => formatter.write_str("ALTER TRIGGER"),
+            Self::DropTrigger => formatter.write_str("DROP TRIGGER"),
+            Self::Call => formatter.write_str("CALL"),
+            Self::CreateProcedure => formatter.write_str("CREATE PROCEDURE"),
+            Self::AlterProcedure => formatter.write_str("ALTER PROCEDURE"),
+            Self::DropProcedure => formatter.write_str("DROP PROCEDURE"),
             Self::CreateType => formatter.write_str("CREATE TYPE"),
             Self::AlterType => formatter.write_str("ALTER TYPE"),
             Self::DropType => formatter.write_str("DROP TYPE"),

@@ -444,6 +444,11 @@ impl Draws {
 
     /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
     #[inline]
+    pub(crate) fn has_shortfall(&self) -> bool {
+        let Shortfall { demands, lacks_last_values, lock, errand } = &self.shortfall;
+        !demands.is_empty() || *lacks_last_values || lock.is_some() || errand.is_some()
+    }
+
     pub fn take_shortfall(&mut self) -> Option<Shortfall> {
         let lacks = self.shortfall.lacks_values() || self.shortfall.lock.is_some() || self.shortfall.errand.is_some();
         lacks.then(|| std::mem::take(&mut self.shortfall))

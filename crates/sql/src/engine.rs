@@ -15,7 +15,7 @@ use tidemark_base::{Access, CatalogUses, FunctionUses, Stop};
 use tidemark_value::{Context, Type, Value};
 
 use crate::catalog::{Catalog, Dependencies, Dependency, Function};
-use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
+use crate::compile::{Compiled, compile_attached, compile_statement, failing_routine, trigger_callee};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
 use crate::sampling::{Guesses, Oracle, Statistics};
@@ -212,13 +212,25 @@ impl Engine {
 
     /// The tables, and what each function may do, with those that it calls. This reads only the catalog.
     pub fn catalog_uses(&self, access: &mut dyn Access) -> Result<CatalogUses> {
-        let tables = Catalog::new(access).tables()?;
-        let tables = tables.iter().map(|table| (table.id, table.indexes.iter().map(|it| it.id).collect())).collect();
+        let all_tables = Catalog::new(access).tables()?;
+        let tables =
+            all_tables.iter().map(|table| (table.id, table.indexes.iter().map(|it| it.id).collect())).collect();
         let functions = Catalog::new(access).all_functions()?;
         let overloads = functions.chunk_by(|one, other| one.name == other.name).flat_map(|all| all.iter().enumerate());
         let uses_of = |(overload, function): (usize, &Function)| {
             let (mut uses, mut seen) = (FunctionUses::default(), HashSet::new());
-            let mut reached = vec![Callee { name: function.name.clone(), overload, inherited_path: None }];
+            let mut reached =
+                vec![Callee { name: function.name.clone(), overload, inherited_path: None, attachment: None }];
+            // A trigger's function does what it does for each of its tables.
+            for table in all_tables.iter().filter(|_| function.inputs().next().is_none()) {
+                reached.extend(
+                    table
+                        .triggers()
+                        .iter()
+                        .filter(|it| it.function == function.name)
+                        .map(|it| trigger_callee(table, it, overload)),
+                );
+            }
             while let Some(callee) = reached.pop() {
                 let routine = self.routine(&callee, None, access)?;
                 access.spend(1 + routine.unit.callees.len() as u32)?;
@@ -229,6 +241,17 @@ impl Engine {
             Ok(uses)
         };
         Ok(CatalogUses { tables, functions: overloads.map(uses_of).collect::<Result<_>>()? })
+    }
+
+    /// Runs the triggers of a `TRUNCATE`.
+    pub(crate) fn run_compiled(
+        &self,
+        compiled: Compiled,
+        context: &mut Context,
+        access: &mut dyn Access,
+    ) -> Result<Answer> {
+        let plan = Plan { is_for_triggers: true, ..self.link(compiled, None, access)? };
+        run::run(&plan, self, [[]], Caller::default(), context, access)
     }
 
     pub(crate) fn founder(&self) -> &str {
@@ -280,7 +303,7 @@ impl Engine {
     }
 
     /// Gathers every function that the statement may reach.
-    fn link(
+    pub(crate) fn link(
         &self,
         Compiled { action, mut description, mut unit }: Compiled,
         given: Option<&Guesses>,
@@ -298,6 +321,7 @@ impl Engine {
             callees.iter().map(&mut index_of).collect()
         };
         let links = links_of(&unit.callees, &None, &mut reached);
+        let writes_itself = unit.writes || unit.locks_rows;
         let mut routines = Vec::new();
         while let Some(callee) = reached.get(routines.len()) {
             let routine = self.routine(callee, given.map(|given| given.of_unit(routines.len() + 1)), access)?;
@@ -347,6 +371,8 @@ impl Engine {
             guarded: unit.guarded,
             chances: unit.chances,
             reads_clock: unit.reads_clock,
+            writes_itself,
+            is_for_triggers: false,
             hidden_version: unit.hidden_version,
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,
@@ -373,10 +399,12 @@ impl Engine {
         function.search_path = function.search_path.take().or_else(|| callee.inherited_path.as_deref().map(Into::into));
         let mut dependencies = catalog.dependencies.into_iter().collect();
         let oracle = Oracle::new(&self.statistics, guesses.unwrap_or_default());
-        let routine = Arc::new(match compile_function(function, oracle, access, &mut dependencies) {
-            Err(Error::Sql(error)) => failing_routine(function, error, dependencies),
-            compiled => compiled?,
-        });
+        let routine = Arc::new(
+            match compile_attached(function, callee.attachment.as_deref(), oracle, access, &mut dependencies) {
+                Err(Error::Sql(error)) => failing_routine(function, error, dependencies),
+                compiled => compiled?,
+            },
+        );
         if guesses.is_none_or(<[u8]>::is_empty) && !routine.unit.dependencies.iter().any(Dependency::is_uncommitted) {
             self.routines.insert(callee.clone(), routine.clone());
         }

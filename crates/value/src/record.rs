@@ -52,13 +52,18 @@ impl Record {
         Value::Record(Arc::new(Self { shape: NONE.clone(), values }))
     }
 
-    /// Sets a field of `row`, which is NULL or has this `shape`.
+    /// Sets a field of `row`, and gives it this `shape`. If it had another, it keeps the fields that both have.
     pub fn set_field(row: &mut Value, shape: &Shape, at: usize, value: Value) -> Result<()> {
         if depth(&value) >= DEPTH_MAX {
             return Err(too_deep());
         }
-        if !matches!(row, Value::Record(record) if at < record.values.len()) {
-            *row = Self::of_nulls(shape);
+        if !matches!(row, Value::Record(record) if record.shape == *shape) {
+            let old = if let Value::Record(old) = row { Some(old) } else { None };
+            let kept = |field: &Field| {
+                Some(old.as_ref()?.values.get(old.as_ref()?.shape.iter().position(|it| it == field)?)?.clone())
+            };
+            let values = shape.iter().map(|field| kept(field).unwrap_or_default()).collect();
+            *row = Value::Record(Arc::new(Self { shape: shape.clone(), values }));
         }
         if let Value::Record(record) = row {
             Arc::make_mut(record).values[at] = value;

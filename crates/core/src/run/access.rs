@@ -270,6 +270,14 @@ impl Access for Run<'_> {
         self.writes.undo_from(first);
     }
 
+    fn begin_attempt(&mut self) {
+        self.writes.begin_attempt();
+    }
+
+    fn end_attempt(&mut self, is_kept: bool) {
+        self.writes.end_attempt(is_kept);
+    }
+
     fn keys_written(&self, fragment: Fragment) -> Vec<Bytes> {
         self.writes.within(fragment).map(|(key, ..)| key.clone()).collect()
     }

@@ -327,6 +327,9 @@ struct Revocable {
     /// The keys that the current step has logged. Only its first write to each need be.
     logged: BTreeSet<Bytes>,
     scratch: Scratch,
+    /// Those under way, and the memory that undoing them takes.
+    attempts: tidemark_base::Attempts<Pending>,
+    attempt_bytes: usize,
 }
 
 impl WriteSet {
@@ -358,7 +361,7 @@ impl WriteSet {
 
     /// The part of [`Self::memory`] that its undo log and its scratch take. The limits on its rows do not bound that.
     pub fn revocable_memory(&self) -> usize {
-        self.revocable.as_ref().map_or(0, |it| it.undo_bytes + it.scratch.memory())
+        self.revocable.as_ref().map_or(0, |it| it.undo_bytes + it.attempt_bytes + it.scratch.memory())
     }
 
     /// Moves its index entries to a [`Shelf`], if there are many. It can then be read and written, but no longer committed.
@@ -411,6 +414,23 @@ impl WriteSet {
             revocable.shelved_log.clear();
             revocable.undo_bytes = 0;
         }
+    }
+
+    /// See [`tidemark_base::Access::begin_attempt`].
+    pub(super) fn begin_attempt(&mut self) {
+        let revocable = self.revocable.get_or_insert_default();
+        revocable.attempts.begin();
+        revocable.scratch.begin_attempt();
+    }
+
+    pub(super) fn end_attempt(&mut self, is_kept: bool) {
+        let revocable = self.revocable.get_or_insert_default();
+        revocable.scratch.end_attempt(is_kept);
+        let undone = revocable.attempts.end(is_kept);
+        if revocable.attempts.is_empty() {
+            revocable.attempt_bytes = 0;
+        }
+        undone.into_iter().for_each(|(key, replaced)| drop(self.replace(key, replaced)));
     }
 
     /// See [`tidemark_base::Access::undo_from`].
@@ -515,13 +535,18 @@ impl WriteSet {
         // Deleting a row that nobody else ever saw changes nothing.
         let pending =
             (before.is_some() || value.is_some()).then_some(Pending { before, number, value, former_spelling });
-        let Some(step) = self.revocable.as_ref().and_then(|revocable| revocable.step) else {
+        if self.revocable.as_ref().is_none_or(|it| it.step.is_none() && it.attempts.is_empty()) {
             self.replace(key, pending);
             return;
-        };
+        }
         let replaced = self.replace(key.clone(), pending);
-        let revocable = self.revocable.as_mut().expect("it has a step");
-        if revocable.logged.insert(key.clone()) {
+        let revocable = self.revocable.as_mut().expect("it has a step or an attempt");
+        if revocable.attempts.note(&key, || replaced.clone()) {
+            revocable.attempt_bytes += undo_bytes(replaced.as_ref());
+        }
+        if let Some(step) = revocable.step
+            && revocable.logged.insert(key.clone())
+        {
             revocable.undo_bytes += undo_bytes(replaced.as_ref());
             revocable.undo_log.push((step, key, replaced));
         }

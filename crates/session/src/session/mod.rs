@@ -349,7 +349,7 @@ impl<H: Host> Session<H> {
             let changes = [
                 (Change::Write, writes),
                 (Change::Sequence, writes || draws),
-                (Change::Names, call.statement.changes_schema()),
+                (Change::Names, call.statement.may_change_schema()),
             ];
             changes.into_iter().filter(|it| it.1).for_each(|(change, _)| self.note_change(change, kept));
         }

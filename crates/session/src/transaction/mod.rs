@@ -283,7 +283,7 @@ impl Transaction {
         call.read_only |= demands.exactly_at.is_some();
         self.awaits_request_id |= settings.request_id.is_some();
         self.unanswered_bytes += call.bytes();
-        if call.statement.changes_schema() {
+        if call.statement.may_change_schema() {
             self.schema_changes.push(self.program.calls.len());
         }
         if self.program.calls.len() == 1 {

@@ -51,6 +51,9 @@ pub struct Function {
     /// The type of the rows of [`Self::returned_table`], as they are now.
     #[cbor(skip)]
     pub returned_row: Option<Type>,
+    /// From format 12 on.
+    #[cbor(n(16), default)]
+    pub is_procedure: bool,
     /// The extension that it is a part of. From format 12 on.
     #[n(19)]
     pub extension: Option<String>,
@@ -146,6 +149,10 @@ impl Function {
         grants
     }
 
+    pub fn kind(&self) -> &'static str {
+        if self.is_procedure { "PROCEDURE" } else { "FUNCTION" }
+    }
+
     pub fn volatility(&self) -> &'static str {
         match (self.volatile, self.is_immutable) {
             (true, _) => "VOLATILE",
@@ -163,8 +170,9 @@ impl Function {
         format!("{} {arguments} {language} {} {} {}", self.signature(), self.volatility(), self.strict, self.body)
     }
 
+    /// The arguments that a call passes. That of a procedure passes all.
     pub fn inputs(&self) -> impl Iterator<Item = &Argument> {
-        self.arguments.iter().filter(|argument| argument.input)
+        self.arguments.iter().filter(|argument| argument.input || self.is_procedure)
     }
 
     pub fn input_types(&self) -> Vec<Type> {

@@ -18,6 +18,7 @@ mod new_history;
 mod objects;
 mod sequence;
 mod table;
+mod trigger;
 mod user_type;
 
 use std::collections::BTreeSet;
@@ -51,6 +52,7 @@ use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::IndexKind;
 use crate::syntax::tree::{Name, TypeName};
 
+pub use trigger::{Event, Trigger};
 pub use user_type::{Domain, StoredType, TypeKind, uses_type};
 
 const TABLE: u8 = b't';

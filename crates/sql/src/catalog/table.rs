@@ -115,6 +115,9 @@ pub struct Table {
     /// Set if it has the rows of a materialized view, whose query is the [`super::View`] of the same name. From format 12 on.
     #[n(28)]
     pub is_populated: Option<bool>,
+    /// From format 12 on. See [`Self::triggers`].
+    #[n(42)]
+    pub triggers: Option<Vec<super::Trigger>>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -264,6 +267,7 @@ impl Table {
             took_place_at: None,
             key_added_at: None,
             given_ids: None,
+            triggers: None,
             is_populated: None,
             follows_other_feed: false,
         }

@@ -97,22 +97,33 @@ impl Compiler<'_> {
         let is_it = |other: &catalog::Function| other.input_types() == function.input_types();
         let overload = self.catalog.functions(&function.name)?.iter().position(is_it).expect("it was found there");
         let places = places_of(&function, types.len(), &names).expect("it was chosen for those");
+        if function.is_procedure {
+            self.note_procedure(name, &function, &places)?;
+        }
         let mut given = BTreeMap::from_iter(places.into_iter().zip(arguments));
         let argument = |(at, input): (usize, &catalog::Argument)| match given.remove(&at) {
             Some(typed) => self.convert(typed, input.of, CastContext::Implicit),
             None => self.argument_default(input),
         };
         let arguments = function.inputs().enumerate().map(argument).collect::<Result<_>>()?;
-        let callee = Callee { name: function.name.clone(), overload, inherited_path: None };
-        let index = self.unit.callees.iter().position(|known| *known == callee).unwrap_or_else(|| {
-            self.unit.callees.push(callee);
-            self.unit.callees.len() - 1
-        });
+        if function.results[..] == [(None, Type::trigger())] {
+            return Err(super::trigger::not_a_trigger().into());
+        }
+        let index =
+            self.link_to(Callee { name: function.name.clone(), overload, inherited_path: None, attachment: None });
         self.volatile_calls += usize::from(function.volatile);
         self.outlines.may_draw = true;
         self.uses.calls += 1;
         self.uses.reads += usize::from(!function.volatile);
         Ok(Resolved::User(Invocation { function: Box::new(function), callee: index, arguments }))
+    }
+
+    /// Its index among those that the unit calls.
+    pub fn link_to(&mut self, callee: Callee) -> usize {
+        self.unit.callees.iter().position(|known| *known == callee).unwrap_or_else(|| {
+            self.unit.callees.push(callee);
+            self.unit.callees.len() - 1
+        })
     }
 
     /// The one among `functions` that takes the place of the built-in one for these `types`, because the search path names

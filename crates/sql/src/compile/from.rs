@@ -59,6 +59,12 @@ impl Compiler<'_> {
         &mut self,
         written @ tree::From { source, alias, column_aliases, .. }: &tree::From,
     ) -> Result<(Source, Relation)> {
+        if let tree::Source::Table(name) = source
+            && let Some(source) = self.transition_table(name)
+        {
+            let alias = alias.clone().or_else(|| Some(name.name.clone()));
+            return self.from(&tree::From { source, alias, ..written.clone() });
+        }
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
                 let source = Source::Function { generator, arguments: vec![], ordinality: false };

@@ -21,7 +21,7 @@ impl Compiler<'_> {
 
     /// Each that the write may have to compute, after its column.
     pub fn generations(&mut self, table: &Table, row: &Relation, kind: &WriteKind) -> Result<Vec<(usize, Expr)>> {
-        let is_set = |at: usize| kind.change().is_some_and(|it| it.assignments.iter().any(|(column, _)| *column == at));
+        let is_set = |at: usize| kind.change().is_some_and(|it| it.may_change(at));
         let computed =
             table.generations().map(|(at, _)| at).filter(|&at| matches!(kind, WriteKind::Insert(_)) || is_set(at));
         computed.map(|at| Ok((at, self.generation(row, &table.columns[at])?))).collect()

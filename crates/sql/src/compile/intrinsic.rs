@@ -45,6 +45,7 @@ impl Compiler<'_> {
             _ if !is_builtin_schema(&call.name) => return Ok(None),
             ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
             ("currval", 1) => (Operation::CurrentValue, &[Type::Text], Type::Int8),
+            ("pg_trigger_depth", 0) => (Operation::TriggerDepth, &[], Type::Int4),
             ("lastval", 0) => (Operation::LastValue, &[], Type::Int8),
             ("setval", 2 | 3) => (Operation::SetValue, &[Type::Text, Type::Int8, Type::Bool], Type::Int8),
             ("pg_get_serial_sequence", 2) => (Operation::SerialSequence, &[Type::Text, Type::Text], Type::Text),

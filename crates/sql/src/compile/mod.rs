@@ -38,6 +38,7 @@ mod ordered_set;
 mod output;
 mod outside;
 mod planner;
+mod procedure;
 mod reach;
 mod refresh;
 mod routine;
@@ -53,6 +54,7 @@ mod step;
 mod stored;
 mod summary;
 mod terms;
+mod trigger;
 mod user_type;
 mod variable;
 mod view;
@@ -68,15 +70,20 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Valu
 pub use generated::not_for_copy;
 pub use index::{examine_form, examine_generation, formulas_of, may_fail};
 pub use output::default_name;
+pub use routine::compile_attached;
 pub use routine::{compile_function, failing_routine};
+pub use row_value::shape_of;
 use scope::Scope;
+pub use step::Late;
 pub use stored::{
     Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, is_of_identity, literals_of_argument,
     literals_of_table, literals_of_view, meaning, sequences_behind_default, sequences_in_default,
 };
+pub use trigger::{check_condition, compile_truncation, trigger_callee};
 pub use user_type::check_domain;
 use variable::Variable;
 pub use view::compile_view;
+pub use write::require_givable_id;
 pub use write::{
     CompiledRule, check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column,
 };
@@ -164,6 +171,9 @@ struct Compiler<'run> {
     in_argument_default: bool,
     in_identity_default: bool,
     is_copying: bool,
+    calling: Option<procedure::Calling>,
+    /// Set while the `WHEN` of one of its triggers is compiled.
+    conditioned_table: Option<std::sync::Arc<Table>>,
     /// How many checks of domains are being compiled, one inside the other.
     domain_checks: usize,
     /// Whether the latest statement of a SQL function is a query that calls users' functions.
@@ -222,7 +232,7 @@ pub fn compile_statement<'run>(
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
     compiler.planning.oracle = oracle;
-    if let Statement::Data(_) | Statement::Explain(..) | Statement::CreateFrom { .. } = statement {
+    if let Statement::Data(_) | Statement::Explain(..) | Statement::Call(_) | Statement::CreateFrom { .. } = statement {
         let mut types = declared.iter().map(|&of| compiler.catalog.declared_type(of)).collect::<Result<Vec<_>>>()?;
         types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
         compiler.request_id = crate::request_id_in(text);
@@ -250,6 +260,9 @@ pub fn compile_statement<'run>(
                 }
                 _ => (Action::Data(plan), columns),
             }
+        }
+        Statement::Call(call) => {
+            compiler.procedure_call(&call).map(|(data, columns, _)| (Action::Call(data), columns))?
         }
         Statement::Schema(schema) => {
             compiler.unit.writes = true;
@@ -325,6 +338,8 @@ impl<'run> Compiler<'run> {
             in_argument_default: false,
             in_identity_default: false,
             is_copying: false,
+            calling: None,
+            conditioned_table: None,
             domain_checks: 0,
             ends_in_query_with_calls: false,
             nodes: 0,

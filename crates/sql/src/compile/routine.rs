@@ -1,7 +1,9 @@
 //! Compiles a function: its arguments and results, and its body if that is plain SQL.
 
 use super::row_value::shape_of;
+use crate::plan::Attachment;
 use tidemark_base::Access;
+use tidemark_value::Modifier;
 use tidemark_value::{Cast, CastContext, SqlError, Type, Value};
 
 use super::step::{Body, Returns, plain_target};
@@ -24,16 +26,32 @@ pub fn compile_function<'run>(
     access: &'run mut dyn Access,
     dependencies: &mut Vec<Dependency>,
 ) -> Result<Routine> {
+    compile_attached(function, None, oracle, access, dependencies)
+}
+
+/// The same for one that may be called as a trigger.
+pub fn compile_attached<'run>(
+    function: &Function,
+    attachment: Option<&Attachment>,
+    oracle: Oracle<'run>,
+    access: &'run mut dyn Access,
+    dependencies: &mut Vec<Dependency>,
+) -> Result<Routine> {
     spend_on_parsing(&function.body, access)?;
     let mut compiler = Compiler::new(access);
     compiler.planning.oracle = oracle;
     compiler.catalog.fixed_search_path = function.search_path.clone().map(Some);
-    let compiled = compiler.function(function);
+    let compiled = if is_trigger(function) {
+        compiler.trigger_function(function, attachment)
+    } else {
+        compiler.function(function)
+    };
     dependencies.extend(std::mem::take(&mut compiler.catalog.dependencies));
     dependencies.sort_unstable();
     dependencies.dedup();
     let (results, body) = compiled?;
     let calls_lazily = compiler.ends_in_query_with_calls;
+    compiler.unit.writes |= compiler.unit.is_dynamic && function.volatile;
     let unit = Unit { dependencies: dependencies.clone(), ..compiler.finish(&function.body) };
     if !function.volatile && (unit.writes || unit.locks_rows) {
         return Err(unsupported("a write in a function that is not VOLATILE", "Leave out STABLE and IMMUTABLE.").into());
@@ -45,7 +63,7 @@ pub fn compile_function<'run>(
         execution: execution(function),
         is_definer: function.is_definer,
         search_path: function.search_path.as_deref().map(Into::into),
-        strict: function.strict,
+        strict: function.strict && !is_trigger(function),
         volatile: function.volatile,
         returns_set: function.returns_set,
         calls_lazily,
@@ -78,7 +96,9 @@ pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<D
 pub(super) fn anonymous_block(compiler: &mut Compiler, source: &str) -> Result<Vec<Step>> {
     // To the statement around it, the body was a single token.
     spend_on_parsing(source, compiler.catalog.access)?;
-    Body::compile(compiler, &parse_block(source)?, Returns::Nothing, &[], false)
+    let steps = Body::compile(compiler, &parse_block(source)?, Returns::Nothing, &[], false)?;
+    compiler.unit.writes |= compiler.unit.is_dynamic;
+    Ok(steps)
 }
 
 impl Compiler<'_> {
@@ -89,7 +109,10 @@ impl Compiler<'_> {
         let (mut outputs, mut steps) = (Vec::new(), Vec::new());
         for argument in &function.arguments {
             let mut place = self.place(argument.name.as_deref().unwrap_or_default(), argument.of, argument.modifier());
-            if argument.input {
+            if function.is_procedure && !argument.input {
+                (place.slot, next_input) = (next_input, next_input + 1);
+                steps.push(Step::Assign(plain_target(place.slot), Expr::NULL));
+            } else if argument.input {
                 self.argument_default(argument)?;
                 (place.slot, next_input) = (next_input, next_input + 1);
                 if argument.domain.is_some() {
@@ -120,6 +143,17 @@ impl Compiler<'_> {
         Ok((outputs, steps))
     }
 
+    fn trigger_function(
+        &mut self,
+        function: &Function,
+        attachment: Option<&Attachment>,
+    ) -> Result<(Vec<Place>, Vec<Step>)> {
+        let row = self.trigger_variables(attachment, own_name(&function.name))?;
+        let results = vec![self.place("", row, Modifier::None)];
+        let steps = Body::compile(self, &parse_block(&function.body)?, Returns::Value, &results, false)?;
+        Ok((results, steps))
+    }
+
     /// Runs each statement. The rows of the last are the result, which goes to `results` unless it is void.
     fn sql_body(&mut self, function: &Function, results: &[Place]) -> Result<Vec<Step>> {
         self.columns_win = true;
@@ -138,7 +172,7 @@ impl Compiler<'_> {
         let (mut all, mut last_columns) = (Vec::new(), None);
         for (index, text) in texts.iter().enumerate() {
             let Statement::Data(data) = parse_statement(text)? else {
-                return Err(unsupported("DDL or DO in a function", "Run it as a statement of its own.").into());
+                return Err(unsupported("DDL, DO or CALL in a SQL function", "Write the function in PL/pgSQL.").into());
             };
             let calls = self.uses.calls + self.volatile_calls;
             let (statement, columns) = self.statement(&data, if index + 1 == texts.len() { &types } else { &[] })?;
@@ -190,8 +224,17 @@ impl Compiler<'_> {
     }
 }
 
+fn is_trigger(function: &Function) -> bool {
+    function.results[..] == [(None, Type::trigger())]
+}
+
+/// Whoever may write a table fires its triggers.
 fn execution(function: &Function) -> Requirement {
-    Requirement::new(Privilege::Execute, "function", &function.name, &function.grants_in_force())
+    let mut grants = function.grants_in_force();
+    if is_trigger(function) {
+        grants.set(Privilege::Execute, crate::catalog::EVERY_ROLE, true);
+    }
+    Requirement::new(Privilege::Execute, "function", &function.name, &grants)
 }
 
 fn title(function: &Function) -> String {

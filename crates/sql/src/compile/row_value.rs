@@ -163,6 +163,9 @@ impl<'run> Compiler<'run> {
         columns: Vec<Column>,
         defined: &[(String, TypeName)],
     ) -> Result<(Generator, Vec<Column>)> {
+        if self.has_found_procedure() {
+            return Ok((generator, columns));
+        }
         let is_untyped = matches!(&columns[..], [only] if only.of == Type::record());
         if is_untyped == defined.is_empty() {
             let problem = if is_untyped { "is required for" } else { "is only allowed for" };

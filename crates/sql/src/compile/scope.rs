@@ -166,7 +166,10 @@ impl Compiler<'_> {
                 Err(ambiguous(name).with_detail("It could refer to either a PL/pgSQL variable or a table column."))
             }
             (Some(path), _) => Ok(self.column(path)),
-            (None, Some(variable)) => variable.inspect(|_| self.note_record(name)),
+            (None, Some(variable)) => variable.inspect(|_| {
+                self.note_record(name);
+                self.bind_field(name);
+            }),
             (None, None) => Err(match &name.qualifier {
                 Some(table) if self.find_relation(table).is_none() => missing_relation(table),
 

@@ -55,6 +55,8 @@ pub enum Setting {
     ValueOf(Type),
     /// As a condition on a row of this table.
     Row(Arc<Table>),
+    /// As the `WHEN` of a trigger on this table.
+    Change(Arc<Table>),
     /// As a check of a domain over this type.
     Domain(Type),
 }
@@ -207,6 +209,11 @@ impl Compiler<'_> {
                     self.bind(|| Binding::Result(column.of, column.modifier));
                 }
                 return Ok(());
+            }
+            Setting::Change(table) => {
+                let new_row = self.allocate(2);
+                return self
+                    .under_search_path(search_path, |it| it.trigger_condition(table, source, new_row).map(drop));
             }
             Setting::Domain(of) => {
                 let slot = self.allocate(1);

@@ -203,6 +203,9 @@ impl Compiler<'_> {
             let parts = vec![is_unset, Expr::NULL, Expr::Fail(several_shapes(record))];
             return Ok(vec![Typed::new(Expr::Case(parts), Type::Bool)]);
         }
+        if matches!(&self.variables[index].kind, Kind::Row(_, fields) if fields.is_empty()) {
+            return Ok(vec![Typed::new(Expr::NULL, Type::Bool)]);
+        }
         let fields = self.fields(index)?.iter();
         Ok(match self.variables[index].kind {
             Kind::Record { slot, current: Some(shape), .. } => {
@@ -218,6 +221,11 @@ impl Compiler<'_> {
             [only] if self.is_record(only) => self.known_variable(only)?.0,
             _ => return Ok((targets.iter().map(|name| self.assignable(name)).collect::<Checked<_>>()?, None)),
         };
+        if let Kind::Row(whole, _) = &self.variables[record].kind
+            && whole.column.of == Type::record()
+        {
+            return Ok((whole.fields(&shape_of(columns)), None));
+        }
         let Kind::Record { slot, shapes, .. } = &mut self.variables[record].kind else {
             self.assignable(&targets[0])?;
             return Ok((self.fields(record)?.to_vec(), None));
@@ -262,7 +270,7 @@ impl Compiler<'_> {
 
     fn fields(&self, index: usize) -> Checked<&[Place]> {
         match &self.variables[index].kind {
-            Kind::Row(_, fields) => Ok(fields),
+            Kind::Row(whole, fields) if !fields.is_empty() || whole.column.of != Type::record() => Ok(fields),
             Kind::Record { shapes, current: Some(shape), .. } => Ok(&shapes[*shape]),
             _ => Err(unassigned(&self.variables[index].name)),
         }

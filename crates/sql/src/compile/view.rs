@@ -87,8 +87,8 @@ impl Compiler<'_> {
     /// The foreign keys that a write of this `kind` to `table` may bear on.
     pub fn references(&mut self, table: &Arc<Table>, kind: &WriteKind) -> Result<Option<Box<References>>> {
         let assigns = |columns: &[usize]| {
-            let assignments = kind.change().map_or(&[][..], |change| &change.assignments);
-            assignments.iter().any(|(column, _)| columns.contains(column) || *column == table.key[0])
+            kind.change()
+                .is_some_and(|change| columns.iter().chain(&table.key[..1]).any(|&column| change.may_change(column)))
         };
         let mut references = References::default();
         for key in &table.foreign_keys {

@@ -320,12 +320,13 @@ impl Compiler<'_> {
         }
         // PostgreSQL evaluates them in the order of the columns.
         assignments.sort_by_key(|(column, _)| *column);
-        let assigns = |key: &[usize]| assignments.iter().any(|(column, _)| key.contains(column));
+        let may_change_all = table.has_trigger_before_update();
+        let assigns = |key: &[usize]| may_change_all || assignments.iter().any(|(column, _)| key.contains(column));
         // Every entry ends in the row's id, which changes with its primary key.
         let changes_id = table.has_row_ids() && assigns(table.key_columns());
         let may_move = |index: &Index| changes_id || assigns(&index.key) || assigns(index.reads());
         let indexes = (0..table.indexes.len()).filter(|&at| may_move(&table.indexes[at])).collect();
-        Ok(Change { filter: None, moves: assigns(&table.key), indexes, assignments })
+        Ok(Change { filter: None, may_change_all, moves: assigns(&table.key), indexes, assignments })
     }
 
     /// `scope` is for `RETURNING`. Its first relation is the row that is written.
@@ -333,7 +334,7 @@ impl Compiler<'_> {
         &mut self,
         table: Arc<Table>,
         scope: Scope,
-        kind: WriteKind,
+        mut kind: WriteKind,
         outline: usize,
         target: &tree::Target,
     ) -> Result<(Write, Vec<Column>)> {
@@ -365,6 +366,11 @@ impl Compiler<'_> {
         let keeps_snapshot = self.uses.reads > reads;
         self.scopes.pop();
         let references = self.references(&table, &kind)?;
+        let triggers = self.triggers(&table, &kind)?;
+        if let (Some(_), WriteKind::Update(scan, _) | WriteKind::Delete(scan, _)) = (&triggers, &mut kind) {
+            // A trigger may turn the row down, or change it again.
+            scan.expected_version = None;
+        }
         let returned_numbers = super::summary::returned_numbers(&table, row, &returning);
         Ok((
             Write {
@@ -375,6 +381,7 @@ impl Compiler<'_> {
                 checks,
                 generations,
                 references,
+                triggers,
                 returning,
                 memos: vec![],
                 outline,
@@ -485,6 +492,12 @@ fn require_not_generated(table: &Table, column: usize, overrides: bool) -> Check
             .with_detail(format!("Column \"{name}\" is an identity column defined as GENERATED ALWAYS."))
             .with_hint("Use OVERRIDING SYSTEM VALUE to override."));
     }
+    require_givable_id(table, column)
+}
+
+/// For a column that is given a value, by a statement or by a trigger.
+pub fn require_givable_id(table: &Table, column: usize) -> Checked<()> {
+    let name = &table.columns[column].name;
     if table.has_owner_outside_key() && table.key_columns().contains(&column) && !table.accepts_ids {
         let hint = format!(
             "Leave {name} to its default: no site can see whether another has the value. To load ids that you know to be \

@@ -86,6 +86,9 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
                     *deferral;
                 catalog.put_table(table)?;
             }
+            Alteration::SwitchTriggers { name, is_enabled, with_foreign_keys } => {
+                super::trigger::switch(table, name.as_deref(), *is_enabled, *with_foreign_keys, catalog)?
+            }
             Alteration::SetOptions(options) => set_options(table, options, statement, catalog)?,
         }
     }

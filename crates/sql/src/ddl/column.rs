@@ -100,6 +100,15 @@ pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statemen
         drop(table.clone(), find(&table, &reader)?, cascade, statement, catalog)?;
         table = catalog.table_to_change(&table.name)?;
     }
+    for trigger in super::trigger::readers(&table, at, catalog)? {
+        let line = format!("trigger {trigger} on table {}", table.name);
+        if !cascade {
+            return Err(dependents::objects_depend(&[line]).into());
+        }
+        table.change_triggers(|all| all.retain(|it| it.name != trigger));
+        let fields = fail(sqlstate::SUCCESSFUL_COMPLETION, format!("drop cascades to {line}"));
+        statement.notices.push(crate::Notice { severity: crate::Severity::Notice, fields });
+    }
     let (name, views) = (table.name.clone(), Watch::of_views(&table.name, catalog)?);
     if at < table.older_columns {
         let what = format!("column {} of {name}", table.columns[at].name);
@@ -251,6 +260,10 @@ fn set_type(
     if let Some(reader) = generated::readers(&old, at).first() {
         let hint = format!("Drop column {reader} first, and add it again afterwards.");
         return Err(unsupported("altering the type of a column that a generated column reads", &hint).into());
+    }
+    if let Some(trigger) = super::trigger::readers(&old, at, catalog)?.first() {
+        let hint = format!("Drop trigger {trigger} first, and make it again afterwards.");
+        return Err(unsupported("altering the type of a column that a trigger's definition uses", &hint).into());
     }
     let is_indexed = old.key.contains(&at) || old.indexes.iter().any(|index| index.columns.contains(&at));
     if is_indexed && !of.is_indexable() || at == old.key[0] && !is_string(of) {

@@ -92,6 +92,14 @@ impl Removal {
             let keys = catalog.references_to(table)?.into_iter().filter(|(child, _)| !is_dropped(child));
             dependents.extend(keys.map(|(table, key)| Dependent::ForeignKey { table, name: key.name }));
         }
+        let is_gone = |name: &String| self.functions.iter().any(|it| it.name == *name && it.inputs.is_empty());
+        for table in if self.functions.is_empty() { vec![] } else { catalog.tables()? } {
+            let triggers = table.triggers().iter().filter(|it| is_gone(&it.function) && !is_dropped(&table.name));
+            dependents.extend(
+                triggers
+                    .map(|it| Dependent::Text(Holder::Trigger { table: table.name.clone(), name: it.name.clone() })),
+            );
+        }
         let tables = self.tables.iter().map(|table| (table.name.clone(), Binding::Relation(table.oid_serial())));
         let sequences = self.sequences.iter().map(|it| (it.name.clone(), Binding::Relation(it.serial)));
         let functions = self.functions.iter().map(|it| (it.name.clone(), Binding::Function(it.clone())));
@@ -107,6 +115,7 @@ impl Removal {
                     Holder::Default { table, .. }
                     | Holder::Check { table, .. }
                     | Holder::Index { table, .. }
+                    | Holder::Trigger { table, .. }
                     | Holder::Generation { table, .. } => is_dropped(table),
                     Holder::Argument(function, _) => self.functions.contains(function),
                     Holder::View(name) => self.views.contains(name),
@@ -118,8 +127,11 @@ impl Removal {
                 }
                 match &holder {
                     Holder::Default { table, at, .. } => require_dispensable(&*catalog.named_table(table)?, *at)?,
-                    Holder::Check { .. } | Holder::Index { .. } | Holder::Generation { .. } | Holder::Domain { .. } => {
-                    }
+                    Holder::Check { .. }
+                    | Holder::Index { .. }
+                    | Holder::Generation { .. }
+                    | Holder::Trigger { .. }
+                    | Holder::Domain { .. } => {}
                     Holder::Argument(function, _) => {
                         self.functions.push(function.clone());
                         dropped.push((function.name.clone(), Binding::Function(function.clone())));
@@ -234,6 +246,9 @@ impl Dependent {
                 catalog.remove_view(name)?;
                 let Some(rows) = catalog.table(name)? else { return Ok(()) };
                 Removal { tables: vec![rows], ..Removal::default() }.carry_out(true, catalog, &mut vec![])
+            }
+            Self::Text(Holder::Trigger { table, name }) => {
+                catalog.change_table(table, |it| it.change_triggers(|all| all.retain(|it| it.name != *name)))
             }
             Self::Text(Holder::Domain { name, check }) => catalog.change_domain(name, |domain| match check {
                 Some(check) => domain.checks.retain(|it| it.name != *check),

@@ -19,7 +19,7 @@ use crate::syntax::tree::{Name, TypeName};
 /// PostgreSQL's limit.
 const ARGUMENTS_MAX: usize = 100;
 
-pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog) -> Result {
+fn define(written: &CreateFunction, catalog: &mut Catalog) -> Result<Function> {
     let name = &catalog.new_name(&written.name)?;
     let language = match written.language.to_ascii_lowercase().as_str() {
         "plpgsql" => Language::PlPgSql,
@@ -30,20 +30,36 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
     for source in arguments.iter_mut().filter_map(|argument| argument.default.as_mut()) {
         *source = texts::pin(source, &Setting::Value, path.as_deref(), None, catalog)?;
     }
-    let table = returned_table(written.returns.as_ref().filter(|_| arguments.iter().all(|one| !one.output)), catalog)?;
-    let returned = written.returns.as_ref().map(|it| catalog.resolve_type(it)).transpose()?;
+    let is_trigger = written.returns.as_ref().is_some_and(|it| it.name == "trigger" && !it.array);
+    if is_trigger && (language == Language::Sql || !arguments.is_empty() || written.returns_set) {
+        return Err(fail(
+            sqlstate::INVALID_FUNCTION_DEFINITION,
+            "a trigger function must be in PL/pgSQL, and have no declared arguments",
+        )
+        .into());
+    }
+    let table = returned_table(
+        written.returns.as_ref().filter(|_| !is_trigger && arguments.iter().all(|one| !one.output)),
+        catalog,
+    )?;
+    let resolve = |it| if is_trigger { Ok((Type::trigger(), Modifier::None)) } else { catalog.resolve_type(it) };
+    let returned = written.returns.as_ref().map(resolve).transpose()?;
+    if written.is_procedure {
+        catalog.require_format_12("a procedure")?;
+    }
     let results = match &table {
+        None if written.is_procedure && arguments.iter().all(|one| !one.output) => vec![(None, Type::Void)],
         Some(table) => table.as_results(),
         None => results(returned.map(|(of, _)| of), &arguments)?,
     };
     let domain = returned.and_then(domain_of).filter(|_| arguments.iter().all(|one| !one.output));
     if arguments.iter().map(|it| it.of).chain(results.iter().map(|it| it.1)).any(|of| of.user().is_some()) {
-        catalog.require_format_12("a row as an argument or a result")?;
+        catalog.require_format_12("a trigger function, or a row as an argument or a result,")?;
     }
     let CreateFunction { returns_set, strict, volatile, .. } = *written;
     let returned_row = table.as_ref().map(|table| table.row_type()).transpose()?;
     let (body, returned_table) = (written.body.clone(), table.map(|table| table.name.clone()));
-    let function = Function {
+    Ok(Function {
         name: name.to_owned(),
         arguments,
         results,
@@ -60,9 +76,15 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         is_revoked_from_public: false,
         domain,
         returned_row,
+        is_procedure: written.is_procedure,
         is_immutable: written.is_immutable && catalog.access.format() >= Format::TWELVE,
         extension: None,
-    };
+    })
+}
+
+pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog) -> Result {
+    let function = define(written, catalog)?;
+    let name = &function.name;
 
     // Every stored text compiles, so none calls a name that is new. That spares a large schema most searches.
     let is_new = !is_builtin(own_name(name)) && catalog.functions(name)?.is_empty();
@@ -119,6 +141,7 @@ pub fn is_builtin(name: &str) -> bool {
 
 pub fn drop_all(
     functions: &[(Name, Option<Vec<TypeName>>)],
+    are_procedures: Option<bool>,
     if_exists: bool,
     cascade: bool,
     statement: &mut Statement,
@@ -130,6 +153,14 @@ pub fn drop_all(
         match Error::apart(find(name, types.as_deref(), catalog))? {
             Ok(Some(function)) => {
                 super::extension::require_no_part(&function, catalog)?;
+                let found = catalog.functions(&function.name)?.into_iter().find(|it| it.signature() == function);
+                if let Some(found) = found.filter(|it| are_procedures == Some(!it.is_procedure)) {
+                    return Err(fail(
+                        if types.is_some() { sqlstate::WRONG_OBJECT_TYPE } else { sqlstate::UNDEFINED_FUNCTION },
+                        format!("{function} is a {}", found.kind().to_lowercase()),
+                    )
+                    .into());
+                }
                 removal.functions.push(function);
             }
             Ok(None) => excuse(if_exists, missing(), statement.notices)?,
@@ -137,7 +168,9 @@ pub fn drop_all(
             Err(error) => excuse(if_exists && error.code == sqlstate::UNDEFINED_OBJECT, error, statement.notices)?,
         }
     }
-    removal.carry_out(cascade, catalog, statement.notices).map(|()| Tag::DropFunction)
+    removal
+        .carry_out(cascade, catalog, statement.notices)
+        .map(|()| if are_procedures == Some(true) { Tag::DropProcedure } else { Tag::DropFunction })
 }
 
 /// The function that `DROP FUNCTION` means, if there is one.
@@ -151,7 +184,12 @@ pub fn find(name: &Name, types: Option<&[TypeName]>, catalog: &mut Catalog) -> R
         None => Ok(all.next()),
         Some(types) => {
             let types = types.iter().map(|written| Ok(catalog.resolve_type(written)?.0)).collect::<Result<Vec<_>>>()?;
-            Ok(all.find(|function| function.inputs == types))
+            // A procedure may be named with or without its outputs.
+            let has_inputs =
+                |it: &&Function| it.arguments.iter().filter(|it| it.input).map(|it| it.of).eq(types.iter().copied());
+            Ok(all
+                .find(|function| function.inputs == types)
+                .or_else(|| functions.iter().find(has_inputs).map(Function::signature)))
         }
     }
 }
@@ -240,6 +278,9 @@ fn require_in_no_index(function: &Function, callers: &Watch) -> Result {
 }
 
 fn check_replacement(old: &Function, new: &Function) -> Checked<()> {
+    if old.is_procedure != new.is_procedure {
+        return Err(fail(sqlstate::WRONG_OBJECT_TYPE, "cannot change routine kind"));
+    }
     let types = |function: &Function| function.results.iter().map(|(_, of)| *of).collect::<Vec<_>>();
     let pairs = || old.inputs().zip(new.inputs());
     let problem = if old.returns_set != new.returns_set

@@ -31,9 +31,8 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
     let change_sequence = |mut sequence: Sequence, catalog: &mut Catalog| -> Result {
         // The last release would take it for a grant to write.
         if grant.is_grant && grant.privileges.contains(&Privilege::Select) && catalog.access.format() < Format::TWELVE {
-            return Err(
-                unsupported("granting SELECT on a sequence in this format", "Run `tidemark upgrade` first.").into()
-            );
+            let hint = "Run `tidemark upgrade` first.";
+            return Err(unsupported("granting SELECT on a sequence in this format", hint).into());
         }
         change(&mut sequence.grants);
         Ok(catalog.put_sequence(sequence)?)
@@ -67,9 +66,14 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
                 catalog.change_function(&signature, change_function)?;
             }
         }
-        GrantedOn::FunctionsIn(schemas) => {
+        GrantedOn::FunctionsIn(schemas, are_procedures) => {
+            let is_of_kind = |it: &Function| are_procedures.is_none_or(|wanted| it.is_procedure == wanted);
             require_schemas(schemas, catalog)?;
-            for function in catalog.all_functions()?.iter().filter(|function| is_in(&function.name, schemas)) {
+            for function in catalog
+                .all_functions()?
+                .iter()
+                .filter(|function| is_in(&function.name, schemas) && is_of_kind(function))
+            {
                 catalog.change_function(&function.signature(), change_function)?;
             }
         }
@@ -106,7 +110,9 @@ pub fn alter_function(
         function.is_definer = change.is_definer.unwrap_or(function.is_definer);
         function.search_path = change.search_path.clone().unwrap_or(function.search_path.take());
     })?;
-    note_write_grants(catalog).map(|()| Tag::AlterFunction)
+    let is_procedure =
+        catalog.functions(&signature.name)?.iter().any(|it| it.signature() == signature && it.is_procedure);
+    note_write_grants(catalog).map(|()| if is_procedure { Tag::AlterProcedure } else { Tag::AlterFunction })
 }
 
 /// Tells each role whether some grant lets it write, so that a session need not look at every object to learn that.

@@ -25,6 +25,7 @@ mod rewrite;
 mod sequence;
 mod table;
 mod texts;
+mod trigger;
 mod unique;
 mod user_type;
 mod view;
@@ -145,12 +146,12 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         Schema::SetTextKeyRule { role, names_owners, tag } => {
             set_text_key_rule(role.as_deref(), *names_owners, statement, catalog).map(|()| *tag)
         }
+        Schema::Trigger { table, name, change } => trigger::run(table, name, change, statement, catalog),
         Schema::Type(written) => user_type::run(written, statement, catalog),
-        Schema::CreateFunction(written) => {
-            function::create(written, statement.checks_function_bodies(), catalog).map(|()| Tag::CreateFunction)
-        }
-        Schema::DropFunctions { functions, if_exists, cascade } => {
-            function::drop_all(functions, *if_exists, *cascade, statement, catalog)
+        Schema::CreateFunction(written) => function::create(written, statement.checks_function_bodies(), catalog)
+            .map(|()| if written.is_procedure { Tag::CreateProcedure } else { Tag::CreateFunction }),
+        Schema::DropFunctions { functions, are_procedures, if_exists, cascade } => {
+            function::drop_all(functions, *are_procedures, *if_exists, *cascade, statement, catalog)
         }
     }
 }

@@ -45,7 +45,13 @@ pub fn rewrite(
     renew(old, &mut new, layout, catalog)?;
     catalog.put_table(Table { name: SOURCE.to_owned(), key_name: String::new(), indexes: vec![], ..old.clone() })?;
     // The caller proves those constraints again that the change bears on.
-    catalog.put_table(Table { checks: vec![], foreign_keys: vec![], accepts_ids: true, ..new.clone() })?;
+    catalog.put_table(Table {
+        checks: vec![],
+        foreign_keys: vec![],
+        triggers: None,
+        accepts_ids: true,
+        ..new.clone()
+    })?;
     statement.query(&insert, catalog)?;
     catalog.remove_table(SOURCE)?;
     Ok(catalog.put_table(new)?)
@@ -80,19 +86,25 @@ pub fn truncate(
             statement.notices.push(Notice { severity: Severity::Notice, fields });
             tables.push(child);
         }
+    }
+    let mut seen = std::collections::BTreeSet::new();
+    tables.retain(|name| seen.insert(name.clone()));
+    tables.iter().try_for_each(|name| super::trigger::fire_on_truncation(name, true, statement, catalog))?;
+    for name in tables.iter() {
+        let old = catalog.named_table(name)?;
         old.require_restored()?;
         old.require_plain()?;
         statement.require_no_cursor(&old, "truncate", catalog)?;
-        require_no_deferred_checks(&name, catalog.access)?;
+        require_no_deferred_checks(name, catalog.access)?;
         let mut new = Table { rows_since: Some(statement.context.now.0), ..(*old).clone() };
         renew(&old, &mut new, old.id.layout, catalog)?;
         catalog.put_table(new)?;
-        for owned in if restarts { catalog.sequences_of(&name)? } else { vec![] } {
+        for owned in if restarts { catalog.sequences_of(name)? } else { vec![] } {
             let start = owned.start;
             sequence::restart_at(owned, start, catalog)?;
         }
     }
-    Ok(())
+    tables.iter().try_for_each(|name| super::trigger::fire_on_truncation(name, false, statement, catalog))
 }
 
 /// Drops the storage of `old`, and gives `new` and its indexes empty storage. The caller must write `new`.

@@ -44,6 +44,11 @@ pub enum Holder {
     },
     /// The default of the argument at this place.
     Argument(Signature, usize),
+    /// Its `WHEN`.
+    Trigger {
+        table: String,
+        name: String,
+    },
     /// One of its checks, or else its default.
     Domain {
         name: String,
@@ -252,6 +257,7 @@ impl Watch {
             | Holder::Check { table: name, .. }
             | Holder::Index { table: name, .. }
             | Holder::Generation { table: name, .. }
+            | Holder::Trigger { table: name, .. }
             | Holder::Domain { name, .. }
             | Holder::View(name) = holder
                 && name == old
@@ -350,6 +356,10 @@ impl Holder {
                 let argument = function.as_ref().and_then(|it| it.arguments.get(*at));
                 argument.and_then(|it| Some(text(it.default.as_ref()?, Setting::default_of(it.of), &None)))
             }
+            Self::Trigger { table, name } => catalog.table(table)?.and_then(|table| {
+                let trigger = table.triggers().iter().find(|it| it.name == *name)?;
+                Some(text(trigger.condition.as_ref()?, Setting::Change(table.clone()), &None))
+            }),
             Self::Domain { name, check } => catalog.stored_type(name)?.and_then(|stored| {
                 let domain = stored.domain()?;
                 Some(match check {
@@ -383,6 +393,11 @@ impl Holder {
             Self::Argument(signature, at) => {
                 catalog.change_function(signature, |it| it.arguments[*at].default = Some(source.clone()))
             }
+            Self::Trigger { table, name } => catalog.change_table(table, |table| {
+                table.change_triggers(|all| {
+                    all.iter_mut().filter(|it| it.name == *name).for_each(|it| it.condition = Some(source.clone()))
+                })
+            }),
             Self::Domain { name, check } => catalog.change_domain(name, |domain| {
                 match domain.checks.iter_mut().find(|it| Some(&it.name) == check.as_ref()) {
                     Some(check) => check.source = source,
@@ -408,6 +423,7 @@ impl fmt::Display for Holder {
             Self::Index { name, .. } => write!(formatter, "index {name}"),
             Self::Argument(function, _) => write!(formatter, "function {function}"),
             Self::View(name) => write!(formatter, "view {name}"),
+            Self::Trigger { table, name } => write!(formatter, "trigger {name} on table {table}"),
             Self::Domain { name, .. } => write!(formatter, "domain {name}"),
         }
     }
@@ -437,7 +453,7 @@ pub fn keeps_conversions(before: &Meaning, after: &Meaning) -> bool {
     calls(before) == calls(after) && conversions(before).into_iter().all(|earlier| later.any(|it| it == earlier))
 }
 
-/// Those of its generated columns and its indexes.
+/// Those of its generated columns, its triggers and its indexes.
 fn row_texts(table: &Table, is_wanted: impl Fn(&str) -> bool) -> Vec<Holder> {
     let holder = |(at, _): (usize, _)| Holder::Generation {
         table: table.name.clone(),
@@ -445,6 +461,8 @@ fn row_texts(table: &Table, is_wanted: impl Fn(&str) -> bool) -> Vec<Holder> {
         column: table.columns[at].name.clone(),
     };
     let mut holders = Vec::from_iter(table.generations().filter(|(_, it)| is_wanted(&it.source)).map(holder));
+    let triggers = table.triggers().iter().filter(|it| it.condition.as_deref().is_some_and(&is_wanted));
+    holders.extend(triggers.map(|it| Holder::Trigger { table: table.name.clone(), name: it.name.clone() }));
     for index in table.indexes.iter().filter(|index| index.is_in_force()) {
         let wanted = index.texts().enumerate().filter(|(_, source)| is_wanted(source));
         holders.extend(wanted.map(|(at, _)| Holder::Index { table: table.name.clone(), name: index.name.clone(), at }));

@@ -2,7 +2,7 @@
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
-//! - `schema`, `extension`, `type`, `domain rule`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
+//! - `schema`, `extension`, `type`, `domain rule`, `table`, `sequence`, `index`, `function`, `foreign key`, `trigger`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
 //!   Those of one kind are in an order in which they can be run.
 //! - `column`, `key`: the columns of a table's rows, internal ones last, and those that they are stored by, in order and quoted.
 //! - `home`: a table's home site.
@@ -184,7 +184,7 @@ impl TableParts {
 pub const DUMP_EDITION: u32 = 2;
 
 /// The kinds of records that the first edition lacks.
-const SECOND_EDITION: [&str; 3] = ["type", "domain rule", "trigger"];
+const SECOND_EDITION: [&str; 4] = ["extension", "type", "domain rule", "trigger"];
 
 /// The nodes make this check, since a program cannot know what came after it. The `backup` of every release reads the dump at a position.
 pub fn require_known_edition(settings: Option<&ChangedSettings>, kind: &Value) -> Result {
@@ -239,6 +239,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         for key in &table.foreign_keys {
             add("foreign key", &key.name, add_foreign_key(table, key, &mut catalog)?);
         }
+        table.triggers().iter().for_each(|it| add("trigger", &it.described(table), it.statements(table)));
         grants.push((format!("TABLE {name}"), table.grants.clone()));
         comments.extend(table.comments.iter().map(|(on, text)| (commented(table, on), Some(text.clone()))));
     }
@@ -415,11 +416,14 @@ fn function_head(function: &Function) -> String {
     let set_of = if function.returns_set { "SETOF " } else { "" };
     let volatility = function.volatility();
     let strict = if function.strict { " STRICT" } else { "" };
+    let traits =
+        if function.is_procedure { String::new() } else { format!(" RETURNS {set_of}{result} {volatility}{strict}") };
     let security = if function.is_definer { " SECURITY DEFINER" } else { "" };
     let path = |path: &String| format!(" SET search_path = {}", search_path_list(path));
     let search_path = function.search_path.as_ref().map(path).unwrap_or_default();
     format!(
-        "FUNCTION {}({}) RETURNS {set_of}{result} {volatility}{strict}{security}{search_path}",
+        "{} {}({}){traits}{security}{search_path}",
+        function.kind(),
         shown_name(&function.name),
         arguments.join(", ")
     )

@@ -115,6 +115,7 @@ pub enum Operation {
     GatheredKeys,
     /// Whether the statement is a restore's `COPY`.
     RestoresRows,
+    TriggerDepth,
     LocalSite,
     NewRowId,
     FeedCursor,

@@ -12,6 +12,7 @@ mod reach;
 mod reference;
 mod routine;
 mod table_uses;
+mod trigger;
 mod unplanned;
 mod window;
 mod write;
@@ -31,8 +32,11 @@ pub use query::{
 };
 pub use reach::{Hiding, KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
-pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
+pub use routine::{
+    Attempt, CAUGHT_FIELDS, Dynamic, Handler, Head, Raise, Routine, Rows, RowsAllowed, Step, Taking, Target,
+};
 pub use table_uses::TableUses;
+pub use trigger::{Attachment, Firing, TRIGGER_ROWS, Triggers};
 pub use unplanned::{Joined, Part, Sources};
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Merge, MergeClause, Write, WriteKind};
@@ -69,6 +73,10 @@ pub struct Plan {
     pub reads_feed_or_draw: bool,
     /// This covers its functions too.
     pub reads_clock: bool,
+    /// Whether it writes or locks rows without the help of a function.
+    pub writes_itself: bool,
+    /// Whether it only calls the triggers of a `TRUNCATE`.
+    pub is_for_triggers: bool,
     /// See [`Unit::hidden_version`]. So does this.
     pub hidden_version: Option<String>,
     pub guesses: Guesses,
@@ -87,6 +95,8 @@ impl Plan {
 
 pub enum Action {
     Data(Data),
+    /// A query of the one row that a procedure gives.
+    Call(Data),
     /// An insert of one row of parameters.
     Copy(Data),
     Explain(Data),
@@ -124,6 +134,13 @@ pub struct WithWrites {
     /// Those of all its parts.
     pub memos: Vec<Slot>,
     pub reaches: Vec<Reach>,
+}
+
+impl Action {
+    /// Whether it may change the catalog.
+    pub fn defines(&self) -> bool {
+        matches!(self, Self::Schema(_) | Self::Role(_) | Self::CreateFrom(_) | Self::Refresh(_))
+    }
 }
 
 impl Data {
@@ -199,6 +216,8 @@ pub struct Unit {
     pub reads_settings: bool,
     pub reads_sequences: bool,
     pub looks_up_names: bool,
+    /// Whether its steps are compiled only as it runs.
+    pub is_dynamic: bool,
     /// Whether a part of a PL/pgSQL body did not compile, and fails if it is reached.
     pub has_failing_step: bool,
     pub assumes: Assumptions,
@@ -259,4 +278,6 @@ pub struct Callee {
     pub overload: usize,
     /// The `SET search_path` of the innermost function with one that it is called from. Linking fills this in.
     pub inherited_path: Option<Arc<str>>,
+    /// Set if it is called as a trigger.
+    pub attachment: Option<Arc<Attachment>>,
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use tidemark_value::Shape;
+use tidemark_value::{SqlState, Type};
 
 use tidemark_value::{Cast, Modifier, SqlError};
 
@@ -60,6 +61,51 @@ pub enum Step {
     Emit(Vec<Slot>),
     Raise(Box<Raise>),
     Fail(SqlError),
+    Attempt(Box<Attempt>),
+    /// Raises the error that was [caught](Attempt::caught) into these slots.
+    RaiseAgain(Slot),
+    Execute(Box<Dynamic>, RowsAllowed),
+    Late(Box<crate::compile::Late>),
+}
+
+/// An error's code, message, detail, hint, context, table, column and constraint.
+pub const CAUGHT_FIELDS: usize = 8;
+
+/// The body of a block that has an `EXCEPTION` clause.
+pub struct Attempt {
+    pub body: Vec<Step>,
+    pub handlers: Vec<Handler>,
+    /// The first of the [`CAUGHT_FIELDS`].
+    pub caught: Slot,
+}
+
+pub struct Handler {
+    /// None is `OTHERS`.
+    pub conditions: Vec<Option<SqlState>>,
+    pub body: Vec<Step>,
+}
+
+/// The statements of an `EXECUTE`.
+pub struct Dynamic {
+    pub text: Expr,
+    pub arguments: Vec<Expr>,
+    pub types: Vec<Type>,
+    pub taking: Taking,
+    pub row_count: Slot,
+}
+
+/// Where a row goes whose columns are not known beforehand.
+pub enum Taking {
+    /// To a `record`.
+    Whole(Slot),
+    /// Each target is for values of that type. Unless it `is_exact`, others are cast.
+    Columns { targets: Vec<(Target, Type)>, is_exact: bool },
+}
+
+impl Taking {
+    pub fn takes_any(&self) -> bool {
+        !matches!(self, Self::Columns { targets, .. } if targets.is_empty())
+    }
 }
 
 /// How many rows a statement in a function may give without failing.
@@ -110,6 +156,8 @@ pub enum Head {
     Rows(Box<Rows>),
     /// A query that calls a user's function, and so runs only as far as the loop gets.
     Cursor(Box<Rows>),
+    /// With the slot of `FOUND`. It runs to its end before the first turn.
+    Executed(Dynamic, Slot),
     Elements {
         target: Target,
         array: Expr,
@@ -126,4 +174,6 @@ pub struct Raise {
     pub message: Option<Expr>,
     pub detail: Option<Expr>,
     pub hint: Option<Expr>,
+    /// Of the table, the column and the constraint.
+    pub names: [Option<Expr>; 3],
 }

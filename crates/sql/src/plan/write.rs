@@ -16,6 +16,7 @@ pub struct Write {
     /// The generated columns that it may compute.
     pub generations: Vec<(usize, Expr)>,
     pub references: Option<Box<References>>,
+    pub triggers: Option<Box<super::Triggers>>,
     pub returning: Vec<Expr>,
     pub returned_numbers: Vec<NumberUse>,
     pub memos: Vec<Slot>,
@@ -114,10 +115,18 @@ pub enum Conflict {
 pub struct Change {
     pub filter: Option<Expr>,
     pub assignments: Vec<(usize, Expr)>,
+    /// Whether a trigger may change the other columns too.
+    pub may_change_all: bool,
     /// Whether a key column is assigned.
     pub moves: bool,
     /// The indexes in which the row may move.
     pub indexes: Vec<usize>,
+}
+
+impl Change {
+    pub fn may_change(&self, column: usize) -> bool {
+        self.may_change_all || self.assignments.iter().any(|(assigned, _)| *assigned == column)
+    }
 }
 
 impl WriteKind {

@@ -107,7 +107,7 @@ impl<'run> Machine<'run> {
     ) -> Result {
         let effects_before = self.effects_and_draws();
         let mut result = self.call_for_rows(callee, arguments)?;
-        let (routine, _) = &self.plan.routines[self.links[callee]];
+        let (routine, _) = self.linkage.callee(self.plan, callee);
         let needs_all_rows = is_listed && routine.calls_lazily && self.effects_and_draws() > effects_before;
         for row in &mut result.rows {
             let wants_more = offer(self, row);

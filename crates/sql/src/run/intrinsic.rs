@@ -32,6 +32,7 @@ impl<'run> Machine<'run> {
             return Ok(Value::Null);
         }
         let text = |index: usize| values[index].as_str().unwrap_or_default();
+        let number = |index: usize| values.get(index).and_then(Value::as_int);
         let sequence = match intrinsic.operation {
             Operation::LocalSite => return Ok(Value::text(self.client_site_name())),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
@@ -42,10 +43,7 @@ impl<'run> Machine<'run> {
                 return self.made(function.pick(sorted, values.get(1))?);
             }
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
-            Operation::Lock(call) => {
-                let number = |index: usize| values.get(index).and_then(Value::as_int);
-                return self.lock(call.with_key((number(0).unwrap_or_default(), number(1))));
-            }
+            Operation::Lock(call) => return self.lock(call.with_key((number(0).unwrap_or_default(), number(1)))),
             Operation::LockTable(call) => {
                 if self.lock(call.with_key((values[0].as_int().unwrap_or_default(), None)))? == Value::Bool(false) {
                     let message = format!("could not obtain lock on relation \"{}\"", text(1));
@@ -66,6 +64,7 @@ impl<'run> Machine<'run> {
                 let [keys, rows, positions] = [0, 1, 2].map(|index| values[index].as_array().unwrap_or_default());
                 return crate::dump::last_writes::restore(keys, (rows, &values[3..]), positions, self.access);
             }
+            Operation::TriggerDepth => return Ok(self.trigger_depth()),
             Operation::RestoresRows => return Ok(self.is_restoring_rows().into()),
             Operation::GatheredKeys => return crate::dump::last_writes::keys_after(&values[0], self.access),
             Operation::RestoreRequestIds => {
@@ -94,6 +93,7 @@ impl<'run> Machine<'run> {
             }
             (Operation::SetValue, [Value::Int(value), rest @ ..]) => {
                 self.require_group("set a sequence")?;
+                self.setvals += 1;
                 self.effect_count += 1;
                 let is_called = rest.first().and_then(Value::as_bool).unwrap_or(true);
                 self.set_value(&sequence, Counter { value: *value, is_called })

@@ -22,7 +22,7 @@ impl<'run> Machine<'run> {
     pub fn joined_write(&mut self, write: &Write, joined: &JoinedWrite, sink: Sink<'_, 'run>) -> Result<u64> {
         let (mut keys, mut seen) = (Vec::new(), BTreeSet::new());
         let (mut rows, mut held) = (Buffer::new(self.memory), Held::new(self.memory));
-        let mut postponed = self.nothing_postponed(&joined.slots);
+        let (mut postponed, mut turned_down) = (self.nothing_postponed(&joined.slots), 0);
         let read = self.join(&joined.inputs, ALL, &mut |machine| {
             let key = machine.encode_key(write)?;
             if write.skips_written && machine.snapshots.hides_write_of(&key) || !seen.insert(key.clone()) {
@@ -32,7 +32,8 @@ impl<'run> Machine<'run> {
             if write.row_by_row {
                 // The join may still be matching the old row against others.
                 let mut old: Values = machine.slots[machine.frame + write.row..][..=write.table.columns.len()].into();
-                machine.write_at_once(write, joined.change.as_ref(), &key, &mut postponed, sink)?;
+                turned_down +=
+                    u64::from(!machine.write_at_once(write, joined.change.as_ref(), &key, &mut postponed, sink)?);
                 machine.set_row(write.row, &mut old);
                 return Ok(());
             }
@@ -46,7 +47,7 @@ impl<'run> Machine<'run> {
             Some(change) => self.update_matches(write, joined, change, &matches, sink)?,
             None => self.delete_matches(write, joined, &matches, sink)?,
         }
-        Ok(seen.len() as u64)
+        Ok(seen.len() as u64 - turned_down)
     }
 
     /// A join that lacks rows of the `table` which it is to write could not have written them either.
@@ -73,7 +74,7 @@ impl<'run> Machine<'run> {
         let (mut all, mut unchecked, mut held) = (Vec::new(), Vec::new(), Held::new(self.memory));
         for (key, row) in matches {
             self.recall(joined, row)?;
-            let pending = self.changed(write, change, key)?;
+            let pending = self.changed(write, change, key)?.expect("a write with a BEFORE trigger goes row by row");
             held.add(pending.footprint() + key.len())?;
             all.push(pending);
         }

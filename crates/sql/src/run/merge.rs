@@ -21,6 +21,10 @@ impl<'run> Machine<'run> {
         }
         merge.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         self.settle_owners(&merge.reaches)?;
+        // In PostgreSQL's order: those for an insert, an update and a deletion, and afterwards the other way round.
+        let mut firing = Vec::from_iter(merge.writes().filter_map(|write| Some((write, self.triggers_of(write)?))));
+        firing.sort_by_key(|(write, _)| (write.kind.deletes(), write.kind.change().is_some()));
+        firing.iter().try_for_each(|(write, triggers)| self.begin_triggers(write, triggers))?;
         let (mut count, mut changed, mut held) = (0, BTreeSet::new(), Held::new(self.memory));
         let mut postponed = self.nothing_postponed(&[]);
         let ran = self.join(&merge.inputs, ALL, &mut |machine| {
@@ -37,12 +41,12 @@ impl<'run> Machine<'run> {
             }
             // The join may still be matching the old row against others.
             let mut old: Values = machine.slots[machine.frame + write.row..][..=write.table.columns.len()].into();
-            machine.write_at_once(write, write.kind.change(), &key, &mut postponed, sink)?;
+            count += u64::from(machine.write_at_once(write, write.kind.change(), &key, &mut postponed, sink)?);
             machine.set_row(write.row, &mut old);
-            count += 1;
             Ok(())
         });
-        ran.map(|()| count).map_err(|error| self.blame_owner(&merge.table, error))
+        ran.map_err(|error| self.blame_owner(&merge.table, error))?;
+        firing.iter().rev().try_for_each(|(write, triggers)| self.end_triggers(write, triggers)).map(|()| count)
     }
 
     /// That of the first clause which applies to the join's row.

@@ -18,6 +18,7 @@
 
 mod activity;
 mod agreement;
+mod attempt;
 mod busy_columns;
 mod combination;
 mod constraints;
@@ -25,6 +26,7 @@ mod counters;
 mod cursor;
 mod derived;
 mod dumped_counter;
+mod dynamic;
 mod expansion;
 mod explain;
 mod expr;
@@ -56,6 +58,7 @@ mod snapshot;
 mod sorted;
 mod sorter;
 mod system;
+mod trigger;
 mod views;
 mod window;
 mod with;
@@ -144,8 +147,8 @@ struct Machine<'run> {
     slots: Vec<Value>,
     frame: usize,
     frame_slots: usize,
-    /// The current function's or statement's.
-    links: &'run [usize],
+    linkage: routine::Linkage,
+    trigger_state: trigger::TriggerState,
     call_depth: usize,
     /// Time spent that `access` has not yet been told of.
     owed: usize,
@@ -185,6 +188,15 @@ struct Machine<'run> {
     early_draws: Vec<with::EarlyDraws>,
     /// Set while the error with which [`Self::while_wanted`] ends a query is on its way up.
     is_ending_query: bool,
+    /// The code of the error that `RAISE` has last given.
+    raised: Option<tidemark_value::SqlState>,
+    /// How often `setval` has been called, and how many statements in functions may have changed the catalog.
+    setvals: u64,
+    schema_changes: u64,
+    /// Whether one of those has changed what the plan that runs was made from.
+    is_outdated: bool,
+    /// Whether the innermost function is not `VOLATILE`.
+    is_in_stable: bool,
 }
 
 fn wrong_parameter_count(given: usize, expected: usize) -> tidemark_value::SqlError {
@@ -208,25 +220,17 @@ pub fn run(
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
-    plan.assumes.check(context.session.settings.as_deref())?;
     let memory = Cell::new(0);
     let mut machine = Machine::new(plan, context, access, &memory);
     (machine.founder, machine.engine, machine.draws, machine.rows_left) =
         (engine.founder(), Some(engine), draws, rows_max);
     (machine.told, machine.level, machine.call_number) = (grantee, level.unwrap_or(Group::Administrator), call_number);
     // Before anything is read: such a statement's errors show rows, and its validations are run by the node itself.
-    let defines =
-        matches!(plan.action, Action::Schema(_) | Action::Role(_) | Action::CreateFrom(_) | Action::Refresh(_));
-    if defines && machine.level != Group::Administrator {
+    if plan.action.defines() && machine.level != Group::Administrator {
         return Err(Group::Administrator.denied().into());
     }
-    if let Some(grantee) = grantee {
-        grantee.check(plan.all_requirements())?;
-        (machine.grantee, machine.is_guarding) = (Some(grantee), grantee.check(&plan.guarded).is_err());
-    }
-    if let Some(table) = &plan.hidden_version {
-        return Err(version_is_hidden(table).into());
-    }
+    machine.grantee = grantee;
+    machine.check_may_run(plan)?;
     if machine.context.session.settings.is_some() {
         machine.enter_scope()?;
     }
@@ -255,13 +259,15 @@ pub fn run(
             if has_user_types {
                 machine.read_user_values(&plan.description.parameters)?;
             }
-            tag = stack::with_stack(|| machine.action(&mut count, &mut result))?;
+            tag = stack::with_stack(|| machine.action(&plan.action, &mut count, &mut result))?;
         }
         Result::Ok(())
     };
     // All the rows of a COPY are one statement.
     let mut ran = match &plan.action {
-        Action::Copy(data) if data.keeps_snapshot() => machine.with_snapshot(run_all),
+        Action::Copy(data @ Data::Write(write)) => machine.with_triggers(write, |machine| {
+            if data.keeps_snapshot() { machine.with_snapshot(run_all) } else { run_all(machine) }
+        }),
         _ => run_all(&mut machine),
     };
     if ran.is_ok() && !machine.key_changes.notes.is_empty() {
@@ -347,6 +353,8 @@ pub fn bare_plan(frame_slots: usize) -> Plan {
         guarded: Default::default(),
         chances: Default::default(),
         reads_clock: false,
+        writes_itself: false,
+        is_for_triggers: false,
         hidden_version: None,
         reads_feed_or_draw: false,
         guesses: Default::default(),
@@ -401,7 +409,8 @@ impl<'run> Machine<'run> {
             slots,
             frame: 0,
             frame_slots: plan.frame_slots,
-            links: &plan.links,
+            linkage: Default::default(),
+            trigger_state: Default::default(),
             call_depth: 0,
             owed: 0,
             spent: 0,
@@ -421,6 +430,11 @@ impl<'run> Machine<'run> {
             sequence_uses: with::SequenceUses::default(),
             early_draws: Vec::new(),
             is_ending_query: false,
+            raised: None,
+            setvals: 0,
+            schema_changes: 0,
+            is_outdated: false,
+            is_in_stable: false,
         }
     }
 
@@ -442,9 +456,26 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn action(&mut self, count: &mut u64, result: &mut Buffer) -> Result<Tag> {
-        let action = &self.plan.action;
+    /// Fails unless the role may run `plan`, under the session's settings.
+    #[inline]
+    fn check_may_run(&mut self, plan: &Plan) -> Result {
+        plan.assumes.check(self.context.session.settings.as_deref())?;
+        if let Some(grantee) = self.grantee {
+            grantee.check(plan.all_requirements())?;
+            self.is_guarding |= grantee.check(&plan.guarded).is_err();
+        }
+        let Some(table) = &plan.hidden_version else { return Ok(()) };
+        Err(version_is_hidden(table).into())
+    }
+
+    fn action(&mut self, action: &Action, count: &mut u64, result: &mut Buffer) -> Result<Tag> {
         match action {
+            Action::Call(data) => {
+                let has_outputs = self.plan.description.columns.is_some();
+                self.rows_left = None;
+                self.data(data, ALL, &mut |_, row| if has_outputs { result.push(row) } else { Ok(()) })
+                    .map(|_| Tag::Call)
+            }
             Action::Data(data) | Action::Copy(data) => {
                 // As in PostgreSQL, a write with RETURNING runs to its end however few rows are fetched.
                 self.rows_left = self.rows_left.filter(|_| matches!(data, Data::Select(_)));
@@ -500,6 +531,8 @@ impl<'run> Machine<'run> {
                 Ok(*tag)
             }
             Action::Do(steps) => match self.steps(steps, &mut Buffer::new(self.memory)) {
+                // It ends at a constraint that must be validated first, and will be run again.
+                Err(Error::Sql(_)) if !self.unvalidated.is_empty() && self.call_depth == 0 => Ok(Tag::Do),
                 // The context is also how a session tells a code that was raised from one of its own.
                 Err(Error::Sql(error)) => Err(error.with_context("PL/pgSQL function inline_code_block").into()),
                 flow => flow.map(|_| Tag::Do),
@@ -510,12 +543,22 @@ impl<'run> Machine<'run> {
     /// Returns how many rows it selected or wrote. A query stops after `wanted`.
     #[inline]
     fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
-        let first_change = self.key_changes.notes.len();
-        let count = self.data_unchecked(data, wanted, sink)?;
-        if self.key_changes.notes.len() > first_change {
-            self.enforce_references(first_change)?;
+        let (first_change, outer) = (self.key_changes.notes.len(), self.trigger_state.begin_statement());
+        let mut count = self.data_unchecked(data, wanted, sink);
+        if count.is_ok() && self.key_changes.notes.len() > first_change {
+            count = self.enforce_references(first_change).and(count);
         }
-        Ok(count)
+        self.trigger_state.end_statement(outer);
+        count
+    }
+
+    /// Runs a write, or all the rows of a `COPY`, between its statement triggers.
+    #[inline]
+    fn with_triggers<T>(&mut self, write: &crate::plan::Write, run: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let Some(triggers) = self.triggers_of(write) else { return run(self) };
+        self.begin_triggers(write, triggers)?;
+        let outcome = run(self)?;
+        self.end_triggers(write, triggers).map(|()| outcome)
     }
 
     /// Runs a statement for a foreign key, which sees all that has been written so far. Returns how many rows it selected or
@@ -539,7 +582,10 @@ impl<'run> Machine<'run> {
         let Action::Data(data) = &plan.action else { unreachable!("a foreign key's statements are on rows") };
         let mut inner = Machine::new(&plan, self.context, self.access, &memory);
         (inner.engine, inner.draws, inner.call_depth) = (Some(engine), self.draws.as_deref_mut(), self.call_depth + 1);
-        (inner.told, inner.level) = (self.told, self.level);
+        (inner.told, inner.level, inner.founder) = (self.told, self.level, self.founder);
+        (inner.linkage.plan, inner.trigger_state) = (Some(plan.clone()), std::mem::take(&mut self.trigger_state));
+        // In PostgreSQL a foreign key is a trigger too.
+        inner.trigger_state.depth += 1;
         inner.slots[..values.len()].clone_from_slice(values);
         if records {
             inner.begin_recording();
@@ -549,12 +595,17 @@ impl<'run> Machine<'run> {
                 take(row);
                 Ok(())
             })
-        })?;
+        });
+        inner.trigger_state.depth -= 1;
+        self.trigger_state = std::mem::take(&mut inner.trigger_state);
+        self.notices_held.add(inner.notices.iter().map(|notice| notice.fields.footprint()).sum())?;
+        self.notices.append(&mut inner.notices);
+        let count = count?;
         inner.settle()?;
         let (earlier, changes) = (inner.end_recording(), std::mem::take(&mut inner.key_changes.notes));
         drop(inner);
         self.record_all(earlier)?;
-        self.add_key_changes(changes).map(|()| count)
+        self.add_notes(changes).map(|()| count)
     }
 
     /// For what no grant allows.

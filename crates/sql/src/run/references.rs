@@ -9,6 +9,8 @@
 //! For the same reason, a statement that has many notes checks its further children as it goes, and notes only those that fail.
 //! It does not if it may write their parents too, since an action would then mend a child whose check should fail first.
 
+use super::trigger::DueCall;
+use crate::catalog::Event;
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -43,7 +45,7 @@ const FOUND_BYTES_MAX: usize = 64;
 
 /// The notes of the statements under way, the innermost last.
 pub struct KeyChanges<'run> {
-    pub notes: Vec<KeyChange>,
+    pub notes: Vec<Note>,
     held: Held<'run>,
     /// Some of the values that have been found to have a parent, each after the address of its key and its child's owner.
     found: Option<HashSet<(usize, OwnerId, Vec<Value>)>>,
@@ -53,6 +55,8 @@ pub struct KeyChanges<'run> {
     has_written_parent: bool,
     /// The keys whose parents a statement may yet write.
     unsteady: Vec<Arc<Reference>>,
+    /// How many statements are working through their notes.
+    queues: usize,
 }
 
 impl<'run> KeyChanges<'run> {
@@ -64,7 +68,19 @@ impl<'run> KeyChanges<'run> {
             found_for: Vec::new(),
             has_written_parent: false,
             unsteady: Vec::new(),
+            queues: 0,
         }
+    }
+
+    /// Drops the notes from number `first` on, whose writes have been undone.
+    pub fn forget_from(&mut self, first: usize) {
+        self.notes.truncate(first);
+        self.found = None;
+    }
+
+    /// For what its triggers keep until the end.
+    pub fn hold(&mut self, bytes: usize) -> Result {
+        Ok(self.held.add(bytes)?)
     }
 
     /// Says that `write` is part of the statement, before that notes its children.
@@ -79,6 +95,12 @@ impl<'run> KeyChanges<'run> {
     fn is_steady(&self, reference: &Reference) -> bool {
         !self.unsteady.iter().any(|it| it.child.id == reference.child.id && it.key.name == reference.key.name)
     }
+}
+
+/// What is left for the end of a statement.
+pub enum Note {
+    Key(KeyChange),
+    Trigger(DueCall),
 }
 
 pub struct KeyChange {
@@ -134,9 +156,11 @@ impl<'run> Machine<'run> {
         if !write.table.rules_on_trial.is_empty() {
             self.try_kept_keys(write, key, None)?;
         }
-        let Some(references) = &write.references else { return Ok(()) };
-        let changes = key_changes(references, Some((key, self.row(write))), None, Earlier::Committed)?;
-        self.add_key_changes(changes)
+        if let Some(references) = &write.references {
+            let changes = key_changes(references, Some((key, self.row(write))), None, Earlier::Committed)?;
+            self.add_key_changes(changes)?;
+        }
+        self.triggers_of(write).map_or(Ok(()), |triggers| self.after_row(write, triggers, Event::Delete, Value::Null))
     }
 
     /// Notes that the row in the slots is being written at `key`, in place of any `old` one.
@@ -177,7 +201,22 @@ impl<'run> Machine<'run> {
         }
     }
 
-    pub fn add_key_changes(&mut self, changes: Vec<KeyChange>) -> Result {
+    pub fn add_notes(&mut self, notes: Vec<Note>) -> Result {
+        for note in notes {
+            match note {
+                Note::Key(change) => self.add_key_changes([change])?,
+                Note::Trigger(call) => {
+                    self.key_changes.held.add(call.footprint())?;
+                    // It may write a parent before a later child is checked.
+                    self.key_changes.has_written_parent = true;
+                    self.key_changes.notes.push(Note::Trigger(call));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_key_changes(&mut self, changes: impl IntoIterator<Item = KeyChange>) -> Result {
         for change in changes {
             if self.is_restoring_rows() && self.is_left_to_acceptance(&change) {
                 continue;
@@ -195,7 +234,7 @@ impl<'run> Machine<'run> {
             }
             let values = change.values.iter().map(Value::footprint).sum::<usize>();
             self.key_changes.held.add(size_of::<KeyChange>() + 2 * values)?;
-            self.key_changes.notes.push(change);
+            self.key_changes.notes.push(Note::Key(change));
         }
         Ok(())
     }
@@ -230,8 +269,42 @@ impl<'run> Machine<'run> {
     /// Deals with the notes from number `first` on.
     #[inline(never)]
     pub fn enforce_references(&mut self, first: usize) -> Result {
-        let mut queue = in_safe_order(self.key_changes.notes.drain(first..).collect())?;
-        while let Some(KeyChange { reference, owner, values, kind }) = queue.pop_front() {
+        let mut queue = VecDeque::new();
+        self.take_notes(first, &mut queue)?;
+        // A trigger's statements end before the rest of the queue, which they must not count as dealt with.
+        self.key_changes.queues += 1;
+        let outcome = self.work_through(first, queue);
+        self.key_changes.queues -= 1;
+        if first == 0 && self.key_changes.queues == 0 {
+            self.key_changes.held = Held::new(self.memory);
+        }
+        outcome
+    }
+
+    fn take_notes(&mut self, first: usize, queue: &mut VecDeque<Note>) -> Result {
+        for note in in_safe_order(self.key_changes.notes.drain(first..).collect())? {
+            if let Note::Trigger(call) = &note
+                && call.is_for_statement()
+            {
+                self.spend(queue.len() / 8)?;
+                // The one that it replaces is the last of its kind, so most often near the end.
+                let earlier = queue.iter().rposition(|it| matches!(it, Note::Trigger(other) if call.replaces(other)));
+                earlier.into_iter().for_each(|at| drop(queue.remove(at)));
+            }
+            queue.push_back(note);
+        }
+        Ok(())
+    }
+
+    fn work_through(&mut self, first: usize, mut queue: VecDeque<Note>) -> Result {
+        while let Some(note) = queue.pop_front() {
+            let KeyChange { reference, owner, values, kind } = match note {
+                Note::Key(change) => change,
+                Note::Trigger(call) => {
+                    self.fire_due(call)?;
+                    continue;
+                }
+            };
             let rules = reference.key.rules;
             let (action, new) = match &kind {
                 Kind::ChildWritten => {
@@ -252,11 +325,8 @@ impl<'run> Machine<'run> {
             };
             for child_owner in reference.child_owners(owner, self.access)? {
                 self.act(&reference, action, child_owner, &values, new)?;
-                queue.extend(in_safe_order(self.key_changes.notes.drain(first..).collect())?);
+                self.take_notes(first, &mut queue)?;
             }
-        }
-        if first == 0 {
-            self.key_changes.held = Held::new(self.memory);
         }
         Ok(())
     }
@@ -541,7 +611,10 @@ fn is_identical(one: &Value, other: &Value) -> bool {
 
 /// A cascade finds children by their parent's old key. So where one parent takes the key that another gives up, the other's
 /// children must be dealt with first. Keys that go round in a circle have no such order, and PostgreSQL refuses them too.
-fn in_safe_order(notes: Vec<KeyChange>) -> Result<VecDeque<KeyChange>> {
+fn in_safe_order(notes: Vec<Note>) -> Result<VecDeque<Note>> {
+    fn key_change(note: &Note) -> Option<&KeyChange> {
+        if let Note::Key(change) = note { Some(change) } else { None }
+    }
     fn taken_key(note: &KeyChange) -> Option<&[Value]> {
         let cascades = note.reference.key.rules.on_update == ReferentialAction::Cascade;
         if let Kind::ParentUpdated(new) = &note.kind { (cascades && *new != note.values).then_some(new) } else { None }
@@ -549,11 +622,14 @@ fn in_safe_order(notes: Vec<KeyChange>) -> Result<VecDeque<KeyChange>> {
     fn place<'note>(note: &'note KeyChange, values: &'note [Value]) -> (&'note [Value], &'note str, &'note str) {
         (values, &note.reference.child.name, &note.reference.key.name)
     }
-    if notes.len() < 2 || notes.iter().all(|note| taken_key(note).is_none()) {
+    if notes.len() < 2 || notes.iter().filter_map(key_change).all(|note| taken_key(note).is_none()) {
         return Ok(notes.into());
     }
-    let parents =
-        notes.iter().enumerate().filter(|(_, note)| matches!(note.kind, Kind::ParentDeleted | Kind::ParentUpdated(_)));
+    let parents = notes
+        .iter()
+        .enumerate()
+        .filter_map(|(at, note)| Some((at, key_change(note)?)))
+        .filter(|(_, note)| matches!(note.kind, Kind::ParentDeleted | Kind::ParentUpdated(_)));
     let givers: BTreeMap<_, _> = parents.map(|(at, note)| (place(note, &note.values), at)).collect();
     // For each note, the one from which it was reached.
     let (mut reached_from, mut order) = (vec![None; notes.len()], Vec::new());
@@ -562,10 +638,11 @@ fn in_safe_order(notes: Vec<KeyChange>) -> Result<VecDeque<KeyChange>> {
         while let Some(at) = next.filter(|&at| reached_from[at].is_none()) {
             reached_from[at] = Some(start);
             order.push(at);
-            next = taken_key(&notes[at]).and_then(|new| givers.get(&place(&notes[at], new)).copied());
+            next = key_change(&notes[at]).and_then(|note| givers.get(&place(note, taken_key(note)?)).copied());
         }
-        if next.is_some_and(|at| reached_from[at] == Some(start)) {
-            let Reference { parent, key, .. } = &*notes[start].reference;
+        if let Some(note) = key_change(&notes[start]).filter(|_| next.is_some_and(|at| reached_from[at] == Some(start)))
+        {
+            let Reference { parent, key, .. } = &*note.reference;
             let message =
                 format!("rows of \"{}\" exchange keys that foreign key \"{}\" cascades", parent.name, key.name);
             let error = fail(sqlstate::UNIQUE_VIOLATION, message).with_table(&parent.name);

@@ -1,6 +1,8 @@
 //! Calls functions, and runs their steps.
 
+use crate::plan::Plan;
 use bytes::Bytes;
+use std::sync::Arc;
 use tidemark_value::Record;
 use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlState, Value, array};
 
@@ -13,7 +15,7 @@ use crate::setting::changed;
 use crate::stack;
 use crate::{Grantee, Notice, Severity};
 
-const CALL_DEPTH_MAX: usize = 1000;
+pub const CALL_DEPTH_MAX: usize = 1000;
 pub const SLOTS_MAX: usize = 400_000;
 /// Printing a value may take this many times as long as copying it.
 const PRINTING_EFFORTS: usize = 10;
@@ -29,24 +31,69 @@ pub enum Flow {
     Return,
 }
 
+/// Where the code that runs finds the functions that it calls.
+#[derive(Clone, Default)]
+pub struct Linkage {
+    /// None is the statement's own plan.
+    pub plan: Option<Arc<Plan>>,
+    /// The place among that plan's routines of the function that runs. None is the plan's own action.
+    pub routine: Option<usize>,
+}
+
+impl Linkage {
+    /// The function at this index among the callees, and its place.
+    #[inline]
+    pub fn callee<'plan>(&'plan self, own: &'plan Plan, index: usize) -> (&'plan Routine, usize) {
+        let plan = self.plan.as_deref().unwrap_or(own);
+        let place = self.routine.map_or(&plan.links, |at| &plan.routines[at].1)[index];
+        (&plan.routines[place].0, place)
+    }
+}
+
 impl<'run> Machine<'run> {
+    /// As [`Self::call_for_value`], with the values of its arguments.
+    pub fn call_with(&mut self, callee: usize, arguments: impl Iterator<Item = Value>) -> Result<Value> {
+        let push = |machine: &mut Self| {
+            machine.slots.extend(arguments);
+            Ok(())
+        };
+        self.call(callee, push, &mut Buffer::new(self.memory), Self::result_of)
+    }
+
+    #[inline]
+    fn result_of(&mut self, routine: &Routine) -> Result<Value> {
+        let mut take = |slot: &usize| std::mem::take(&mut self.slots[self.frame + slot]);
+        match &routine.results[..] {
+            [only] => Ok(take(only)),
+            all => Ok(Record::build(routine.shape.clone(), all.iter().map(take).collect())?),
+        }
+    }
+
+    #[inline]
+    fn push_arguments(&mut self, arguments: &[Expr]) -> Result {
+        for argument in arguments {
+            let value = self.value(argument)?;
+            self.slots.push(value);
+        }
+        Ok(())
+    }
+
     #[inline(never)]
     pub fn call_for_value(&mut self, callee: usize, arguments: &[Expr]) -> Result<Value> {
-        self.call(callee, arguments, &mut Buffer::new(self.memory), |machine, routine| {
-            let mut take = |slot: &usize| std::mem::take(&mut machine.slots[machine.frame + slot]);
-            match &routine.results[..] {
-                [only] => Ok(take(only)),
-                all => Ok(Record::build(routine.shape.clone(), all.iter().map(take).collect())?),
-            }
-        })
+        self.call(callee, |machine| machine.push_arguments(arguments), &mut Buffer::new(self.memory), Self::result_of)
     }
 
     pub fn call_for_rows(&mut self, callee: usize, arguments: &[Expr]) -> Result<Buffer<'run>> {
         let mut result = Buffer::new(self.memory);
-        let only_row = self.call(callee, arguments, &mut result, |machine, routine| {
-            let row = routine.results.iter().map(|&slot| machine.slot(slot).clone());
-            Ok((!routine.returns_set).then(|| row.collect::<Values>()))
-        })?;
+        let only_row = self.call(
+            callee,
+            |machine| machine.push_arguments(arguments),
+            &mut result,
+            |machine, routine| {
+                let row = routine.results.iter().map(|&slot| machine.slot(slot).clone());
+                Ok((!routine.returns_set).then(|| row.collect::<Values>()))
+            },
+        )?;
         if let Some(mut row) = only_row {
             result.push(&mut row)?;
         }
@@ -69,20 +116,18 @@ impl<'run> Machine<'run> {
     fn call<T>(
         &mut self,
         callee: usize,
-        arguments: &[Expr],
+        push_arguments: impl FnOnce(&mut Self) -> Result,
         set: &mut Buffer,
         result: impl FnOnce(&mut Self, &Routine) -> Result<T>,
     ) -> Result<T> {
-        let (routine, links) = &self.plan.routines[self.links[callee]];
+        let linkage = self.linkage.clone();
+        let (routine, place) = linkage.callee(self.plan, callee);
         let frame = self.slots.len();
         if self.call_depth >= CALL_DEPTH_MAX || frame > SLOTS_MAX {
             return Err(fail(sqlstate::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded").into());
         }
         self.spend(8 + routine.unit.frame_slots / 8)?;
-        for argument in arguments {
-            let value = self.value(argument)?;
-            self.slots.push(value);
-        }
+        push_arguments(self)?;
         let grantee = self.grantee.map(|caller| grantee_inside(routine, caller)).transpose()?.flatten();
         if routine.is_definer || routine.search_path.is_some() {
             self.require_no_own_schema(routine)?;
@@ -92,10 +137,11 @@ impl<'run> Machine<'run> {
         (self.grantee, self.is_in_definer) = (grantee, self.is_in_definer || routine.is_definer && grantee.is_none());
         let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
         self.slots.resize_with(frame + routine.unit.frame_slots, Value::default);
-        let caller = (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use);
+        let caller = (self.frame, self.frame_slots, self.linkage.routine, self.call_depth, self.snapshots.in_use);
         self.frame_slots = routine.unit.frame_slots;
         self.snapshots.in_use &= !routine.volatile;
-        (self.frame, self.links, self.call_depth) = (frame, links, self.call_depth + 1);
+        let was_in_stable = std::mem::replace(&mut self.is_in_stable, !routine.volatile);
+        (self.frame, self.linkage.routine, self.call_depth) = (frame, Some(place), self.call_depth + 1);
         // For the names that are looked up only as it runs, such as a sequence's that is given as a string.
         let own_path = routine.search_path.as_deref().map(|path| Bytes::copy_from_slice(path.as_bytes()));
         let callers_path = own_path.map(|path| replace_search_path(Some(path), self.access));
@@ -106,8 +152,9 @@ impl<'run> Machine<'run> {
             stack::with_stack(|| self.steps(&routine.body, set))
         };
         let outcome = outcome.and_then(|_| result(self, routine));
-        (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use) = caller;
+        (self.frame, self.frame_slots, self.linkage.routine, self.call_depth, self.snapshots.in_use) = caller;
         (self.grantee, self.is_in_definer, self.is_guarding) = callers_rights;
+        self.is_in_stable = was_in_stable;
         if let Some(path) = callers_path {
             replace_search_path(path, self.access);
         }
@@ -155,12 +202,16 @@ impl<'run> Machine<'run> {
             }
             Step::Raise(raise) => self.raise(raise)?,
             Step::Fail(error) => return Err(error.clone().into()),
+            Step::Attempt(attempt) => return self.attempt(attempt, set),
+            Step::Late(late) => return self.late_step(late, set),
+            Step::Execute(dynamic, allowed) => self.execute(dynamic, *allowed)?,
+            Step::RaiseAgain(caught) => return Err(self.caught_error(*caught).into()),
         }
         Ok(Flow::Next)
     }
 
     #[inline]
-    fn assign(&mut self, target: &Target, mut value: Value) -> Result {
+    pub fn assign(&mut self, target: &Target, mut value: Value) -> Result {
         if let Some(cast) = &target.cast {
             value = self.cast(cast, &value)?;
         }
@@ -263,6 +314,21 @@ impl<'run> Machine<'run> {
                 })
             }
             Head::Cursor(rows) => self.follow_cursor(label, rows, body, set),
+            Head::Executed(dynamic, found) => {
+                let (mut buffer, columns) = self.executed_rows(dynamic, ALL)?;
+                let columns = columns.ok_or_else(|| {
+                    fail(sqlstate::INVALID_CURSOR_DEFINITION, "cannot open this statement as a cursor")
+                })?;
+                if buffer.rows.is_empty() {
+                    self.take_row(&dynamic.taking, &columns, &mut [])?;
+                }
+                let mut remaining = buffer.rows.iter_mut();
+                turns(self, Some(*found), &mut |machine| {
+                    remaining
+                        .next()
+                        .map_or(Ok(false), |row| machine.take_row(&dynamic.taking, &columns, row).map(|()| true))
+                })
+            }
             Head::Rows(rows) => {
                 // The body may change the variables and the rows that the statement reads, so that runs to its end first.
                 let mut buffer = Buffer::new(self.memory);
@@ -361,7 +427,18 @@ impl<'run> Machine<'run> {
         if let Some(hint) = option(&raise.hint)? {
             fields = fields.with_hint(hint);
         }
-        let Some(severity) = raise.severity else { return Err(fields.into()) };
+        let [table, column, constraint] = raise.names.each_ref().map(option);
+        let setters: [fn(SqlError, String) -> SqlError; 3] =
+            [SqlError::with_table, SqlError::with_column, SqlError::with_constraint];
+        for (name, set) in [table?, column?, constraint?].into_iter().zip(setters) {
+            if let Some(name) = name {
+                fields = set(fields, name);
+            }
+        }
+        let Some(severity) = raise.severity else {
+            self.raised = Some(code);
+            return Err(fields.into());
+        };
         let bytes = fields.detail.iter().chain(&fields.hint).map(String::len).sum::<usize>() + fields.message.len();
         self.spend(16 + bytes / 8)?;
         self.notices_held.add(256 + bytes)?;

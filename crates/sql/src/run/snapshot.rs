@@ -154,6 +154,7 @@ impl Machine<'_> {
     /// The row at `key`, as the current statement sees it.
     #[inline]
     pub fn visible_row(&mut self, key: &[u8], summary: Option<&Summary>) -> Result<Option<Row>> {
+        self.require_current()?;
         match self.snapshots.current().and_then(|snapshot| snapshot.earlier.get(key)) {
             Some(earlier) => Ok(earlier.clone()),
             None if let Some(summary) = summary => Ok(self.access.get_summary(key, summary)?),
@@ -191,6 +192,7 @@ impl Machine<'_> {
         limit: usize,
         summary: Option<&Summary>,
     ) -> Result<VisiblePage> {
+        self.require_current()?;
         let page = match summary {
             Some(summary) => self.access.scan_summaries(span, direction, limit, summary)?,
             None => self.access.scan(span, direction, limit)?,
@@ -249,6 +251,7 @@ impl Machine<'_> {
 
     #[inline]
     fn prepare_write(&mut self, key: &Bytes, is_put: bool) -> Result {
+        self.require_current()?;
         if self.snapshots.is_any_kept() {
             self.preserve(key)?;
         }

@@ -4,6 +4,7 @@
 //! have been written so far. So does one that draws values and asks for `currval`. Its own reads then go through a snapshot.
 //! Any other statement works out all its rows first and only then writes them, which needs no snapshot.
 
+use crate::catalog::Event;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -67,6 +68,15 @@ impl<'run> Machine<'run> {
         self.require_writable(write)?;
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         self.settle_owners(&write.reaches)?;
+        // Those of a COPY fire around all its rows.
+        if write.triggers.is_some() && !(self.call_depth == 0 && matches!(self.plan.action, Action::Copy(_))) {
+            return self.with_triggers(write, |machine| machine.write_rows(write, sink));
+        }
+        self.write_rows(write, sink)
+    }
+
+    #[inline]
+    fn write_rows(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result<u64> {
         match &write.kind {
             WriteKind::Insert(insert) => self.insert(write, insert, sink),
             WriteKind::Update(scan, change) if write.row_by_row => {
@@ -131,14 +141,14 @@ impl<'run> Machine<'run> {
                 if write.skips_written && machine.snapshots.hides_write_of(key) {
                     return Ok(0);
                 }
-                count += 1;
-                machine.write_at_once(write, change, key, &mut postponed, sink).map(|()| 1)
+                count += u64::from(machine.write_at_once(write, change, key, &mut postponed, sink)?);
+                Ok(1)
             },
         )?;
         self.finish_postponed(write, postponed, sink).map(|()| count)
     }
 
-    /// Changes or deletes the row that is in the slots, and returns it.
+    /// Changes or deletes the row that is in the slots, and returns it. False if a trigger has turned it down.
     pub fn write_at_once(
         &mut self,
         write: &Write,
@@ -146,32 +156,38 @@ impl<'run> Machine<'run> {
         key: &[u8],
         postponed: &mut Postponed,
         sink: Sink<'_, 'run>,
-    ) -> Result {
+    ) -> Result<bool> {
         let Some(change) = change else {
             self.require_unwritten(key, "deleted")?;
+            if let Some(triggers) = self.triggers_of(write) {
+                if !self.before_row(write, triggers, Event::Delete, &Value::Null)? {
+                    return Ok(false);
+                }
+                self.require_unwritten(key, "deleted")?;
+            }
             self.note_deleted(write, key)?;
             let entries = self.entries(write, key, 0..write.table.indexes.len())?;
             self.delete_row(&write.table, Bytes::copy_from_slice(key))?;
             self.remove_entries(write, entries)?;
-            return self.returning(write, sink);
+            return self.returning(write, sink).map(|()| true);
         };
-        let mut pending = self.changed(write, change, key)?;
+        let Some(mut pending) = self.changed(write, change, key)? else { return Ok(false) };
         self.require_unwritten(key, "updated")?;
         self.leave(write, &mut pending)?;
         if !write.skips_written {
-            return self.put_unique(write, pending, sink);
+            return self.put_unique(write, pending, sink).map(|()| true);
         }
         if pending.moved_from.is_some() && self.occupant(&pending.key)?.is_some() {
             let values = Vec::from_iter(postponed.slots.iter().map(|&slot| self.slot(slot).clone()));
             postponed.held.add(pending.footprint() + values.iter().map(Value::footprint).sum::<usize>())?;
             postponed.blocked.push((pending, values));
-            return Ok(());
+            return Ok(true);
         }
         if let Some((key, entries)) = self.put(write, pending)? {
             postponed.held.add(size_of::<(Bytes, Entries)>() + key.len() + footprint(&entries))?;
             postponed.unchecked.push((key, entries));
         }
-        self.returning(write, sink)
+        self.returning(write, sink).map(|()| true)
     }
 
     pub fn nothing_postponed(&self, slots: &[Slot]) -> Postponed<'run> {
@@ -254,6 +270,12 @@ impl<'run> Machine<'run> {
         if !self.is_name_in_share(write.row, self.slot(write.row + write.table.key[0]).as_str()) {
             return Ok(0);
         }
+        let triggers = self.triggers_of(write);
+        if let Some(triggers) = triggers
+            && !self.before_row(write, triggers, Event::Insert, &Value::Null)?
+        {
+            return Ok(0);
+        }
         if !write.generations.is_empty() {
             if let Some(&given) = insert.saved.first().filter(|_| !self.is_restoring()) {
                 return Err(crate::compile::not_for_copy(&write.table.columns[given].name).into());
@@ -269,6 +291,9 @@ impl<'run> Machine<'run> {
         let pending = match (self.conflict(write, insert, &key, &mut entries)?, &insert.conflict) {
             (None, _) => {
                 self.note_written(write, None, &key)?;
+                if let Some(triggers) = triggers {
+                    self.after_row(write, triggers, Event::Insert, Value::Null)?;
+                }
                 Pending {
                     value: self.encode_value(write)?,
                     key,
@@ -296,7 +321,7 @@ impl<'run> Machine<'run> {
                 if !self.passes(change.filter.as_ref())? {
                     return Ok(0);
                 }
-                let mut pending = self.changed(write, change, &key)?;
+                let Some(mut pending) = self.changed(write, change, &key)? else { return Ok(0) };
                 self.require_unwritten(&key, "updated")?;
                 self.leave(write, &mut pending)?;
                 pending
@@ -342,7 +367,7 @@ impl<'run> Machine<'run> {
         let (mut all, mut held) = (SmallVec::<[Pending; 1]>::new(), Held::new(self.memory));
         let reading = Reading { scan, filter: change.filter.as_ref(), direction: Direction::Forward, writing: true };
         self.scan(&reading, ALL, &mut |machine, key| {
-            let pending = machine.changed(write, change, key)?;
+            let Some(pending) = machine.changed(write, change, key)? else { return Ok(0) };
             held.add(pending.footprint() + key.len())?;
             all.push(pending);
             Ok(1)
@@ -385,8 +410,8 @@ impl<'run> Machine<'run> {
         Ok(count)
     }
 
-    /// Turns the old row in the slots into the new one.
-    pub fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Result<Pending> {
+    /// Turns the old row in the slots into the new one, unless a trigger turns that down.
+    pub fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Result<Option<Pending>> {
         let (mut values, mut assigned) = (Values::new(), Vec::new());
         if self.has_counters {
             assigned = self.assign_counters(write, change, old_key, &mut values)?;
@@ -399,11 +424,18 @@ impl<'run> Machine<'run> {
         let old_entry = self.later_key_entry(write, old_key);
         let needs_old_row = write.references.is_some() || !write.table.rules_on_trial.is_empty();
         let old_row = needs_old_row.then(|| self.row(write).to_vec());
+        let triggers = self.triggers_of(write);
+        let old_value = triggers.map_or(Ok(Value::Null), |triggers| self.row_as_value(write, triggers))?;
         for ((column, _), value) in change.assignments.iter().zip(&mut values) {
             self.set(write.row + column, std::mem::take(value));
         }
+        if let Some(triggers) = triggers
+            && !self.before_row(write, triggers, Event::Update, &old_value)?
+        {
+            return Ok(None);
+        }
         if !write.generations.is_empty() {
-            self.compute_generated(write, |column| change.assignments.iter().any(|(assigned, _)| *assigned == column))?;
+            self.compute_generated(write, |column| change.may_change(column))?;
         }
         match self.check(write) {
             Err(Error::Sql(_)) if !assigned.is_empty() => return Err(self.blame_counters(write, assigned)),
@@ -416,9 +448,12 @@ impl<'run> Machine<'run> {
         if let Some(old_row) = &old_row {
             self.note_written(write, Some((old_key, old_row)), &key)?;
         }
+        if let Some(triggers) = triggers {
+            self.after_row(write, triggers, Event::Update, old_value)?;
+        }
         let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
         let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied())?);
-        Ok(Pending { key, value: self.encode_value(write)?, moved_from, version: None, stale, entries })
+        Ok(Some(Pending { key, value: self.encode_value(write)?, moved_from, version: None, stale, entries }))
     }
 
     /// Removes what a changed row leaves behind.
@@ -529,7 +564,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn is_restoring(&self) -> bool {
+    pub fn is_restoring(&self) -> bool {
         self.access.may_see_verifiers() && changed(self.context.session.settings.as_deref(), RESTORING) == Some("on")
     }
 }

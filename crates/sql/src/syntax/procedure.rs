@@ -5,6 +5,7 @@ use super::lower::{
     lone_expression, parse_data, parse_expression, parse_select_list, parse_statement, parse_type_name,
 };
 use super::procedure_tree::{Block, Declaration, Declared, Destination, Level, LoopHead, Raise, Step};
+use super::procedure_tree::{Command, Diagnostic, Handler};
 use super::tree::{Expr, Name, Statement};
 use crate::Severity;
 use crate::error::{Checked, syntax_error, too_complex, unsupported};
@@ -14,8 +15,10 @@ const NESTING_MAX: usize = 64;
 
 pub fn parse_block(source: &str) -> Checked<Block> {
     Cursor::read(source, |cursor| {
+        let columns_win = cursor.eat("# variable_conflict use_column");
+        cursor.eat("# variable_conflict error");
         let label = label(cursor)?;
-        block(cursor, label, 0)
+        Ok(Block { columns_win, ..block(cursor, label, 0)? })
     })
 }
 
@@ -37,7 +40,7 @@ fn end_label(cursor: &mut Cursor, label: &Option<String>) -> Checked<()> {
 
 fn block(cursor: &mut Cursor, label: Option<String>, depth: usize) -> Checked<Block> {
     if cursor.at("#") {
-        return Err(unsupported("a # option", "Give variables and columns different names."));
+        return Err(unsupported("this # option", "Give variables and columns different names."));
     }
     let mut declarations = Vec::new();
     while cursor.eat("declare") {
@@ -48,10 +51,45 @@ fn block(cursor: &mut Cursor, label: Option<String>, depth: usize) -> Checked<Bl
     }
     cursor.expect("begin")?;
     let body = steps(cursor, depth)?;
-    cursor.refuse_any(&["exception"], "Test for the condition first, or use ON CONFLICT.")?;
+    let handlers = if cursor.eat("exception") { handlers(cursor, depth)? } else { vec![] };
     cursor.expect("end")?;
     end_label(cursor, &label)?;
-    Ok(Block { label, declarations, body })
+    Ok(Block { label, declarations, body, handlers, columns_win: false })
+}
+
+fn handlers(cursor: &mut Cursor, depth: usize) -> Checked<Vec<Handler>> {
+    let mut handlers = Vec::new();
+    while handlers.is_empty() || cursor.at("when") {
+        cursor.expect("when")?;
+        let mut conditions = Vec::new();
+        while conditions.is_empty() || cursor.eat("or") {
+            conditions.push(match cursor.eat("sqlstate") {
+                true => cursor
+                    .string()
+                    .filter(|code| tidemark_value::SqlState::parse(code).is_some())
+                    .ok_or_else(|| syntax_error("invalid SQLSTATE code"))?,
+                false => cursor.identifier()?,
+            });
+        }
+        cursor.expect("then")?;
+        handlers.push(Handler { conditions, body: steps(cursor, depth)? });
+    }
+    Ok(handlers)
+}
+
+/// What follows `EXECUTE`, up to `end`. Its `INTO` and its `USING` may come in either order.
+fn command(cursor: &mut Cursor, end: &str) -> Checked<(Command, Option<Destination>)> {
+    let (mut command, mut into) = (Command { text: value(cursor, &["into", "using", end])?, arguments: vec![] }, None);
+    loop {
+        if end == ";" && into.is_none() && cursor.eat("into") {
+            let strict = cursor.eat("strict");
+            into = Some(Destination { targets: cursor.list(Cursor::name)?, strict });
+        } else if command.arguments.is_empty() && cursor.eat("using") {
+            command.arguments = cursor.list(|cursor| value(cursor, &[",", "into", end]))?;
+        } else {
+            return Ok((command, into));
+        }
+    }
 }
 
 fn declaration(cursor: &mut Cursor) -> Checked<Declaration> {
@@ -109,11 +147,8 @@ fn step(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
     if matches!(cursor.peek(1), ":=" | "=" | "." | "[") {
         return assignment(cursor);
     }
-    cursor.refuse_any(
-        &["open", "get stacked", "return query execute", "execute", "fetch", "move", "close"],
-        "Use FOR over a fixed query.",
-    )?;
-    let keywords = ["if", "case", "exit", "continue", "return", "raise", "assert", "get", "perform", "null"];
+    cursor.refuse_any(&["open", "fetch", "move", "close"], "Use FOR over the query.")?;
+    let keywords = ["if", "case", "exit", "continue", "return", "raise", "assert", "get", "execute", "perform", "null"];
     Ok(match cursor.eat_any(&keywords) {
         Some("if") => conditional(cursor, depth)?,
         Some("case") => case(cursor, depth)?,
@@ -123,6 +158,9 @@ fn step(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
             let condition = cursor.eat("when").then(|| value(cursor, &[])).transpose()?;
             Step::Leave { again: word == "continue", label, condition }
         }
+        Some("execute") => command(cursor, ";").map(|(command, into)| Step::Execute { command, into })?,
+        Some("return") if cursor.eat("query execute") => Step::ReturnExecuted(command(cursor, "loop")?.0),
+        Some("raise") if cursor.at(";") => Step::RaiseAgain,
         Some("return") if cursor.eat("query") => Step::ReturnQuery(parse_data(cursor.text_until(&[]))?),
         Some("return") if cursor.eat("next") => Step::ReturnNext(optional_value(cursor)?),
         Some("return") => Step::Return(optional_value(cursor)?),
@@ -131,7 +169,7 @@ fn step(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
             let condition = value(cursor, &[","])?;
             Step::Assert { condition, message: cursor.eat(",").then(|| value(cursor, &[])).transpose()? }
         }
-        Some("get") => row_count(cursor)?,
+        Some("get") => diagnostics(cursor)?,
         Some("perform") => Step::Perform(parse_select_list(cursor.text_until(&[]))?),
         Some(_) => Step::Nothing,
         None if cursor.at("lock") => match parse_statement(cursor.text_until(&[]))? {
@@ -199,7 +237,9 @@ fn loop_head(cursor: &mut Cursor) -> Checked<Option<LoopHead>> {
         Some(_) => {
             let targets = cursor.list(Cursor::name)?;
             cursor.expect("in")?;
-            cursor.refuse_any(&["execute"], "Use FOR over a fixed query.")?;
+            if cursor.eat("execute") {
+                return Ok(Some(LoopHead::Executed { targets, command: command(cursor, "loop")?.0 }));
+            }
             let reverse = cursor.eat("reverse");
             let text = cursor.text_until(&["..", "loop"]);
             if !reverse && cursor.at("loop") {
@@ -229,23 +269,34 @@ fn run(cursor: &mut Cursor) -> Checked<Step> {
         into = Some(Destination { targets: cursor.list(Cursor::name)?, strict });
     }
     text.extend([" ", cursor.text_until(&[])]);
-    Ok(Step::Run { statement: parse_data(&text)?, into })
+
+    Ok(match super::lower::parse_once(&text)? {
+        Statement::Data(statement) => Step::Run { statement, into },
+        Statement::Call(call) if into.is_none() => Step::Call(call),
+        _ => Step::Execute { command: Command { text: Expr::String(text), arguments: vec![] }, into },
+    })
 }
 
-fn row_count(cursor: &mut Cursor) -> Checked<Step> {
-    cursor.eat("current");
+fn diagnostics(cursor: &mut Cursor) -> Checked<Step> {
+    let is_stacked = cursor.eat_any(&["stacked", "current"]) == Some("stacked");
     cursor.expect("diagnostics")?;
-    let target = cursor.name()?;
-    if !eat_assignment(cursor) || !cursor.eat("row_count") || cursor.at(",") {
-        return Err(unsupported("this form of GET DIAGNOSTICS", "Write GET DIAGNOSTICS variable = ROW_COUNT."));
-    }
-    Ok(Step::RowCount(target))
+    cursor
+        .list(|cursor| {
+            let target = cursor.name()?;
+            if !eat_assignment(cursor) {
+                return Err(cursor.unexpected());
+            }
+            cursor.refuse_any(&["pg_context", "schema_name", "pg_datatype_name"], "Leave it out.")?;
+            let item = match is_stacked {
+                true => Diagnostic::CAUGHT.iter().position(|item| cursor.eat(item)).map(Diagnostic::Caught),
+                false => cursor.eat("row_count").then_some(Diagnostic::RowCount),
+            };
+            Ok((target, item.ok_or_else(|| cursor.unexpected())?))
+        })
+        .map(Step::Diagnostics)
 }
 
 fn raise(cursor: &mut Cursor) -> Checked<Raise> {
-    if cursor.at(";") {
-        return Err(unsupported("RAISE without parameters", "Give it a message."));
-    }
     let level = match cursor.eat_any(&["debug", "log", "info", "notice", "warning", "exception"]) {
         Some("debug" | "log") => Level::Unseen,
         Some("info") => Level::Notice(Severity::Info),
@@ -269,14 +320,18 @@ fn raise(cursor: &mut Cursor) -> Checked<Raise> {
     }
     if cursor.eat("using") {
         cursor.list(|cursor| {
-            cursor.refuse_any(&["column", "constraint", "datatype", "table", "schema"], "Use DETAIL.")?;
-            let option = match cursor.eat_any(&["errcode", "message", "detail", "hint"]) {
-                Some("errcode") => &mut raise.code,
-                Some("message") if raise.format.is_empty() => &mut raise.message,
-                Some("detail") => &mut raise.detail,
-                Some("hint") => &mut raise.hint,
-                _ => return Err(cursor.unexpected()),
-            };
+            cursor.refuse_any(&["datatype", "schema"], "Use DETAIL.")?;
+            let option =
+                match cursor.eat_any(&["errcode", "message", "detail", "hint", "table", "column", "constraint"]) {
+                    Some("table") => &mut raise.names[0],
+                    Some("column") => &mut raise.names[1],
+                    Some("constraint") => &mut raise.names[2],
+                    Some("errcode") => &mut raise.code,
+                    Some("message") if raise.format.is_empty() => &mut raise.message,
+                    Some("detail") => &mut raise.detail,
+                    Some("hint") => &mut raise.hint,
+                    _ => return Err(cursor.unexpected()),
+                };
             if option.is_some() || !eat_assignment(cursor) {
                 return Err(cursor.unexpected());
             }

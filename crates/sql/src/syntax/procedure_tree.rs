@@ -8,6 +8,64 @@ pub struct Block {
     pub label: Option<String>,
     pub declarations: Vec<Declaration>,
     pub body: Vec<Step>,
+    pub handlers: Vec<Handler>,
+    /// `#variable_conflict use_column`, before the outermost.
+    pub columns_win: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Handler {
+    /// Each is a name in lower case, or a code.
+    pub conditions: Vec<String>,
+    pub body: Vec<Step>,
+}
+
+/// What follows `EXECUTE`. DDL is one whose text is a constant.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Command {
+    pub text: Expr,
+    pub arguments: Vec<Expr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Diagnostic {
+    RowCount,
+    /// A field of the error that is being handled, by its place in [`Self::CAUGHT`].
+    Caught(usize),
+}
+
+impl Diagnostic {
+    pub const CAUGHT: [&str; 8] = [
+        "returned_sqlstate",
+        "message_text",
+        "pg_exception_detail",
+        "pg_exception_hint",
+        "pg_exception_context",
+        "table_name",
+        "column_name",
+        "constraint_name",
+    ];
+}
+
+impl Block {
+    /// Whether it has `EXECUTE` or DDL, at any depth.
+    pub fn is_dynamic(&self) -> bool {
+        self.handlers.iter().flat_map(|handler| &handler.body).chain(&self.body).any(Step::is_dynamic)
+    }
+}
+
+impl Step {
+    fn is_dynamic(&self) -> bool {
+        match self {
+            Self::Execute { .. } | Self::ReturnExecuted(_) | Self::Loop { head: LoopHead::Executed { .. }, .. } => true,
+            Self::Block(block) => block.is_dynamic(),
+            Self::Loop { body, .. } => body.iter().any(Self::is_dynamic),
+            Self::If { arms, otherwise, .. } => {
+                arms.iter().map(|(_, body)| body).chain(otherwise).flatten().any(Self::is_dynamic)
+            }
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +90,7 @@ pub enum Declared {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "a body has few steps")]
 pub enum Step {
     Block(Block),
     Assign {
@@ -69,7 +128,14 @@ pub enum Step {
         condition: Expr,
         message: Option<Expr>,
     },
-    RowCount(Name),
+    Diagnostics(Vec<(Name, Diagnostic)>),
+    Execute {
+        command: Command,
+        into: Option<Destination>,
+    },
+    ReturnExecuted(Command),
+    Call(Box<super::tree::Call>),
+    RaiseAgain,
     Nothing,
 }
 
@@ -87,6 +153,7 @@ pub enum LoopHead {
     Integers { variable: String, reverse: bool, from: Expr, to: Expr, by: Option<Expr> },
     Rows { targets: Vec<Name>, statement: Data },
     Elements { target: Name, array: Expr },
+    Executed { targets: Vec<Name>, command: Command },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,4 +175,6 @@ pub struct Raise {
     pub message: Option<Expr>,
     pub detail: Option<Expr>,
     pub hint: Option<Expr>,
+    /// `TABLE`, `COLUMN` and `CONSTRAINT`.
+    pub names: [Option<Expr>; 3],
 }

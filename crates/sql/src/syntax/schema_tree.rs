@@ -94,9 +94,16 @@ pub enum Schema {
     },
     CreateFunction(CreateFunction),
     Type(TypeStatement),
+    Trigger {
+        table: Name,
+        name: String,
+        change: TriggerChange,
+    },
     /// Each function may come with its argument types.
     DropFunctions {
         functions: Vec<(Name, Option<Vec<TypeName>>)>,
+        /// None for `ROUTINE`, which fits both.
+        are_procedures: Option<bool>,
         if_exists: bool,
         cascade: bool,
     },
@@ -187,6 +194,28 @@ pub enum Alteration {
     ValidateConstraint(String),
     SetDeferral(String, Deferral),
     SetOptions(TableOptions),
+    /// No name means all. PostgreSQL's foreign keys are triggers too, and `ALL` turns them off.
+    SwitchTriggers {
+        name: Option<String>,
+        is_enabled: bool,
+        with_foreign_keys: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TriggerChange {
+    /// The trigger has yet to be given its function and its columns.
+    Create {
+        trigger: Box<crate::catalog::Trigger>,
+        function: Name,
+        columns: Vec<String>,
+        or_replace: bool,
+    },
+    Drop {
+        if_exists: bool,
+    },
+    Rename(String),
+    Comment(Option<String>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -333,6 +362,7 @@ pub struct CreateFunction {
     pub strict: bool,
     pub volatile: bool,
     pub is_immutable: bool,
+    pub is_procedure: bool,
     pub body: String,
     /// False after `SET check_function_bodies = off`: the body is then stored even if it does not compile.
     pub checks_body: bool,
@@ -363,7 +393,8 @@ pub enum GrantedOn {
     Sequences(Vec<Name>),
     /// All those that are in these schemas now.
     RelationsIn(Vec<String>),
-    FunctionsIn(Vec<String>),
+    /// With whether they are procedures, unless both kinds are meant.
+    FunctionsIn(Vec<String>, Option<bool>),
     SequencesIn(Vec<String>),
     /// These two are open to every role, so the statement changes nothing.
     Schemas(Vec<String>),
@@ -400,6 +431,7 @@ impl Schema {
                 TypeStatement::Drop { if_exists, .. }
                 | TypeStatement::Alter { change: super::type_tree::TypeChange::DropCheck { if_exists, .. }, .. },
             )
+            | Self::Trigger { change: TriggerChange::Drop { if_exists }, .. }
             | Self::Rename { if_exists, .. } => *if_exists,
             // These go through whatever there is, and a site that is cut off may not know of all of it.
             Self::Grant(_) | Self::SetTextKeyRule { .. } => true,

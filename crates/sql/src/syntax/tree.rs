@@ -33,6 +33,7 @@ pub enum Statement {
     Explain(Data, bool),
     /// A `DO` block's source.
     Do(String),
+    Call(Box<Call>),
     /// No names means `ALL`.
     SetConstraints {
         names: Vec<Name>,

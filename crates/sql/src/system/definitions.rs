@@ -177,6 +177,14 @@ pub fn constraint_kind(constraint: &Constraint) -> &'static str {
     }
 }
 
+pub fn trigger(objects: &Objects, oid: u32, is_pretty: bool) -> Option<String> {
+    let found = objects.triggers.iter().find(|it| it.oid == oid)?;
+    let (table, function) = (objects.relation(found.table)?, objects.routine(found.function)?);
+    let on = if is_pretty { relation_name(objects, table) } else { full_name(objects, table.schema, &table.name) };
+    let columns = Vec::from_iter(found.columns.iter().filter_map(|&number| Some(table.column(number)?.name.as_str())));
+    Some(found.trigger.definition(&columns, (&on, &super::names::routine_name(objects, function, false))))
+}
+
 pub fn view(relation: &Relation) -> Option<String> {
     relation.query.as_ref().map(|query| format!(" {query};"))
 }
@@ -193,15 +201,16 @@ pub fn function(objects: &Objects, routine: &Routine) -> String {
         let schemas = Vec::from_iter(identifiers(path, ',').unwrap_or_default().iter().map(|schema| literal(schema)));
         format!(" SET search_path TO {}\n", if schemas.is_empty() { "''".to_owned() } else { schemas.join(", ") })
     });
-    let mut quote = "$function".to_owned();
+    let mut quote = format!("${}", function.kind().to_lowercase());
     while function.body.contains(&quote) {
         quote += &"x".repeat(quote.len());
     }
     format!(
-        "CREATE OR REPLACE FUNCTION {}({})\n RETURNS {}\n LANGUAGE {}\n{traits}{}{}AS {quote}${}{quote}$\n",
+        "CREATE OR REPLACE {} {}({})\n{} LANGUAGE {}\n{traits}{}{}AS {quote}${}{quote}$\n",
+        function.kind(),
         full_name(objects, routine.schema, &routine.name),
         arguments(function, true),
-        result(objects, routine),
+        result(objects, routine).map_or(String::new(), |result| format!(" RETURNS {result}\n")),
         language(function),
         if traits.is_empty() { "" } else { "\n" },
         setting.unwrap_or_default(),
@@ -212,7 +221,8 @@ pub fn function(objects: &Objects, routine: &Routine) -> String {
 pub fn arguments(function: &Function, with_defaults: bool) -> String {
     let shown = |one: &Argument| {
         let default = one.default.as_ref().filter(|_| with_defaults).map(|source| default_text(source, one.of));
-        argument(&Argument { default, ..one.clone() })
+        let mode = if function.is_procedure && !one.output { "IN " } else { "" };
+        mode.to_owned() + &argument(&Argument { default, ..one.clone() })
     };
     function.arguments.iter().map(shown).collect::<Vec<_>>().join(", ")
 }
@@ -231,9 +241,11 @@ pub fn argument(argument: &Argument) -> String {
     )
 }
 
-pub fn result(objects: &Objects, routine: &Routine) -> String {
+/// A procedure has none.
+pub fn result(objects: &Objects, routine: &Routine) -> Option<String> {
     let set_of = if routine.function.returns_set { "SETOF " } else { "" };
-    format!("{set_of}{}", type_name(objects, routine.result, None).unwrap_or_default())
+    (!routine.function.is_procedure)
+        .then(|| format!("{set_of}{}", type_name(objects, routine.result, None).unwrap_or_default()))
 }
 
 pub fn language(function: &Function) -> &'static str {

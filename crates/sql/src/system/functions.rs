@@ -239,11 +239,14 @@ impl Functions {
             }
             Ok(view.and_then(definitions::view).into())
         });
+        self.of_schema("pg_get_triggerdef", &[&[Oid], &[Oid, Bool]], Text, |objects, a| {
+            Ok(definitions::trigger(objects, oid(&a[0]), is_true(a.get(1))).into())
+        });
         self.of_schema("pg_get_functiondef", &[&[Oid]], Text, |objects, a| {
             Ok(objects.routine(oid(&a[0])).map(|routine| definitions::function(objects, routine)).into())
         });
         self.of_schema("pg_get_function_result", &[&[Oid]], Text, |objects, a| {
-            Ok(objects.routine(oid(&a[0])).map(|routine| definitions::result(objects, routine)).into())
+            Ok(objects.routine(oid(&a[0])).and_then(|routine| definitions::result(objects, routine)).into())
         });
         self.of_schema("pg_get_function_arguments", &[&[Oid]], Text, |objects, a| {
             Ok(objects.routine(oid(&a[0])).map(|routine| definitions::arguments(&routine.function, true)).into())
@@ -343,7 +346,7 @@ impl Functions {
         let names = "pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns \
             pg_get_function_sqlbody";
         self.of_caller(names, &[&[Oid]], Text, nothing);
-        self.of_caller("pg_get_triggerdef pg_get_ruledef", &[&[Oid], &[Oid, Bool]], Text, nothing);
+        self.of_caller("pg_get_ruledef", &[&[Oid], &[Oid, Bool]], Text, nothing);
         self.of_caller("shobj_description", &[&[Oid, Name]], Text, nothing);
         self.of_caller("pg_tablespace_size", &[&[Name], &[Oid]], Int8, nothing);
         self.of_caller("pg_tablespace_location", &[&[Oid]], Text, |_, _| Ok("".into()));

@@ -101,6 +101,7 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         function.change_types(|of, modifier| show(of, modifier, &mut catalog))?;
         loader.add_function(oid, function);
     }
+    tables.iter().for_each(|table| loader.add_triggers(table));
     loader.add_roles(crate::Role::all(catalog.access)?)?;
     Ok(loader.objects)
 }
@@ -116,6 +117,7 @@ impl<'tables> Loader<'tables> {
             constraints: Vec::new(),
             routines: Vec::new(),
             roles: Vec::new(),
+            triggers: Vec::new(),
             types: Vec::new(),
             comments: BTreeMap::new(),
             places: HashMap::new(),
@@ -181,7 +183,7 @@ impl<'tables> Loader<'tables> {
         let relation = Relation {
             columns: table.visible_columns().map(|(column, _)| self.attribute(table, column)).collect(),
             has_indexes: !indexes.is_empty(),
-            has_foreign_keys: !table.foreign_keys.is_empty() || !table.referenced_by.is_empty(),
+            has_triggers: table.triggers.is_some() || !table.foreign_keys.is_empty() || !table.referenced_by.is_empty(),
             check_count: table.checks.len() as i32,
             grants: table.grants.clone(),
             stored: Some(table.id),
@@ -301,6 +303,23 @@ impl<'tables> Loader<'tables> {
         self.add_comment(class::CONSTRAINT, oid, comment(table, &Commented::Constraint(constraint.name.to_string())));
         self.objects.places.insert(oid, self.objects.constraints.len());
         self.objects.constraints.push(Constraint { oid, table: table_oid(table), ..constraint });
+    }
+
+    fn add_triggers(&mut self, table: &Table) {
+        for trigger in table.triggers() {
+            let oid = self.new_oid(&format!("trigger {} {}", table_oid(table), trigger.name));
+            let is_it = |it: &&Routine| it.function.name == trigger.function && it.function.arguments.is_empty();
+            let function = self.objects.routines.iter().find(is_it).map_or(0, |it| it.oid);
+            self.add_comment(class::TRIGGER, oid, trigger.comment.as_ref());
+            let (columns, trigger) = (numbers(table, &trigger.columns), trigger.clone());
+            self.objects.triggers.push(super::objects::TableTrigger {
+                oid,
+                table: table_oid(table),
+                function,
+                columns,
+                trigger,
+            });
+        }
     }
 
     fn add_type(&mut self, stored: StoredType) {

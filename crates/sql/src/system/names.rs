@@ -149,7 +149,7 @@ fn routine_named(objects: &Objects, text: &str, has_arguments: bool) -> Checked<
     }
 }
 
-fn routine_name(objects: &Objects, routine: &Routine, has_arguments: bool) -> String {
+pub fn routine_name(objects: &Objects, routine: &Routine, has_arguments: bool) -> String {
     let is_overloaded = || objects.routines.iter().any(|other| other.name == routine.name && other.oid != routine.oid);
     let is_plain =
         objects.searched_schemas().any(|schema| schema == routine.schema) && (has_arguments || !is_overloaded());

@@ -29,6 +29,7 @@ pub mod class {
     pub const CONSTRAINT: u32 = 2606;
     pub const RULE: u32 = 2618;
     pub const SCHEMA: u32 = 2615;
+    pub const TRIGGER: u32 = 2620;
     pub const EXTENSION: u32 = 3079;
 }
 
@@ -41,6 +42,8 @@ pub struct Objects {
     pub constraints: Vec<Constraint>,
     pub routines: Vec<Routine>,
     pub roles: Vec<Role>,
+    /// Those of one table are together, in the order of their names.
+    pub triggers: Vec<TableTrigger>,
     pub types: Vec<super::user_types::DefinedType>,
     /// By an object's OID and a column's number or zero: the object's class, and what COMMENT has said.
     pub comments: BTreeMap<(u32, i32), (u32, String)>,
@@ -67,8 +70,8 @@ pub struct Relation {
     pub row_type: u32,
     pub columns: Vec<Attribute>,
     pub has_indexes: bool,
-    /// Whether a foreign key starts or ends here, which in PostgreSQL takes triggers.
-    pub has_foreign_keys: bool,
+    /// A foreign key that starts or ends here counts, since in PostgreSQL it takes some.
+    pub has_triggers: bool,
     pub check_count: i32,
     pub index: Option<Index>,
     pub sequence: Option<Sequence>,
@@ -160,6 +163,15 @@ pub struct Foreign {
     pub rules: ReferenceRules,
 }
 
+pub struct TableTrigger {
+    pub oid: u32,
+    pub table: u32,
+    pub function: u32,
+    /// The numbers of those of `UPDATE OF`.
+    pub columns: Vec<i32>,
+    pub trigger: crate::catalog::Trigger,
+}
+
 pub struct Routine {
     pub oid: u32,
     pub name: Text,
@@ -194,6 +206,7 @@ impl Objects {
             + self.comments.len()
             + self.schemas.len()
             + self.roles.len()
+            + 3 * self.triggers.len()
             + self.types.iter().map(|it| 2 + it.stored.labels().len()).sum::<usize>()
     }
 

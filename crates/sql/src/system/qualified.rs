@@ -20,6 +20,9 @@ pub fn is_wanted(catalog: &mut Catalog) -> bool {
 
 pub fn table(table: &mut Arc<Table>, catalog: &mut Catalog) -> Result {
     let row = Setting::Row(table.clone());
+    let change = Setting::Change(table.clone());
+    let mut conditions = Arc::make_mut(table).triggers.iter_mut().flatten().filter_map(|it| it.condition.as_mut());
+    conditions.try_for_each(|source| text(source, &change, None, catalog))?;
     let Table { columns, checks, search_path, .. } = Arc::make_mut(table);
     // PostgreSQL has no sites, and could not load the default that an owner column is given.
     columns.iter_mut().for_each(|column| drop(column.default.take_if(|source| source == LOCAL_SITE)));

@@ -24,6 +24,8 @@ pub struct Memory {
     changes: BTreeMap<Fragment, Vec<Change>>,
     /// How each key that this transaction wrote was spelt before, if it is no longer.
     spellings: BTreeMap<Bytes, Bytes>,
+    /// What each key held before an attempt wrote it, and whether the transaction had written it by then.
+    attempts: tidemark_base::Attempts<(Option<Row>, bool)>,
     scratch: Scratch,
     commits: u64,
     /// Of users' tables: each `get`, and each row that a `scan` returned.
@@ -70,6 +72,7 @@ impl Memory {
             undo: BTreeMap::new(),
             changes: BTreeMap::new(),
             spellings: BTreeMap::new(),
+            attempts: Default::default(),
             scratch: Scratch::default(),
             commits: 0,
             format: tidemark_base::Formats::KNOWN.newest,
@@ -146,6 +149,7 @@ impl Memory {
         if !self.placement.holding(self.site, fragment).is_some_and(|holding| holding.is_writable()) {
             return Err(Stop::NotOwned(fragment));
         }
+        self.attempts.note(key, || Some((self.rows.get(key).cloned(), self.undo.contains_key(key))));
         let before = self.undo.entry(key.clone()).or_insert_with(|| self.rows.get(key).cloned());
         Ok(before.as_ref().map_or(0, |row| row.version))
     }
@@ -247,6 +251,25 @@ impl Access for Memory {
         let former =
             self.spellings.remove(&key).or(old).filter(|it| self.undo[&key].is_some() && Some(it) != new.as_ref());
         self.spellings.extend(former.map(|former| (key, former)));
+    }
+
+    fn begin_attempt(&mut self) {
+        self.attempts.begin();
+        self.scratch.begin_attempt();
+    }
+
+    fn end_attempt(&mut self, is_kept: bool) {
+        self.scratch.end_attempt(is_kept);
+        for (key, before) in self.attempts.end(is_kept) {
+            let (row, was_written) = before.unwrap_or_default();
+            if !was_written {
+                self.undo.remove(&key);
+            }
+            match row {
+                Some(row) => self.rows.insert(key, row),
+                None => self.rows.remove(&key),
+            };
+        }
     }
 
     fn may_see_verifiers(&self) -> bool {

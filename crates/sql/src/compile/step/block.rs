@@ -22,15 +22,27 @@ impl Body<'_, '_> {
             self.declare(declaration, block.label.as_deref(), &mut body)?;
         }
         self.enclosing.push(Enclosing { label: block.label.clone(), is_loop: false });
-        body.extend(self.steps(&block.body)?);
+        match self.steps(&block.body)? {
+            steps if block.handlers.is_empty() => body.extend(steps),
+            steps => body.push(self.attempt(steps, &block.handlers)?),
+        }
         self.enclosing.pop();
         self.compiler.variables.truncate(outer_variables);
         Ok(Step::Block { label: self.enclosing.len(), body })
     }
 
     pub(super) fn repeat(&mut self, label: &Option<String>, head: &LoopHead, body: &[tree::Step]) -> Result<Step> {
+        if let LoopHead::While(condition) = head
+            && self.is_late
+            && *condition != Written::Boolean(true)
+        {
+            // Its condition too must be compiled for each turn.
+            let has_ended = Written::Not(Box::new(Written::Is(Box::new(condition.clone()), Some(true))));
+            let exit = tree::Step::Leave { again: false, label: None, condition: Some(has_ended) };
+            return self.repeat(label, &LoopHead::While(Written::Boolean(true)), &[&[exit], body].concat());
+        }
         match head {
-            LoopHead::Rows { targets, .. } => self.require_variables(targets)?,
+            LoopHead::Rows { targets, .. } | LoopHead::Executed { targets, .. } => self.require_variables(targets)?,
             LoopHead::Elements { target, .. } => self.require_variables(std::slice::from_ref(target))?,
             LoopHead::While(_) | LoopHead::Integers { .. } => {}
         }
@@ -55,6 +67,10 @@ impl Body<'_, '_> {
 
     fn head(&mut self, label: Option<&str>, written: &LoopHead) -> Result<Head> {
         Ok(match written {
+            LoopHead::Executed { targets, command } => {
+                let row_count = self.compiler.allocate(1);
+                Head::Executed(crate::plan::Dynamic { row_count, ..self.dynamic(command, targets)? }, self.found)
+            }
             LoopHead::While(condition) => Head::While(self.value(condition, Type::Bool)?),
             LoopHead::Rows { targets, statement } => {
                 // A FOR loop leaves ROW_COUNT as it was.
@@ -133,6 +149,7 @@ impl Body<'_, '_> {
 
     fn kind(&mut self, name: &str, declared: &Declared) -> Result<Kind> {
         let (of, modifier) = match declared {
+            Declared::Record if self.is_late => (Type::record(), Modifier::None),
             Declared::Record => {
                 return Ok(Kind::Record { slot: self.compiler.allocate(1), shapes: vec![], current: None });
             }

@@ -5,6 +5,8 @@
 //! one that fails with the same error. The plan depends on the names that were missing, so it is not kept once they exist.
 
 mod block;
+mod handler;
+mod late;
 mod raise;
 mod result;
 
@@ -18,6 +20,8 @@ use crate::plan::{Expr, Rows, RowsAllowed, Slot, Step, Target};
 use crate::stack;
 use crate::syntax::procedure_tree::{self as tree, Block};
 use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
+
+pub use late::Late;
 
 /// What `RETURN` does.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,9 +41,14 @@ pub struct Body<'body, 'run> {
     enclosing: Vec<Enclosing>,
     found: Slot,
     row_count: Slot,
+    /// Inside an exception handler, where the fields of its error start.
+    caught: Option<Slot>,
+    /// See [`late`].
+    is_late: bool,
 }
 
 /// A block or a loop around the step being compiled.
+#[derive(Clone)]
 struct Enclosing {
     label: Option<String>,
     is_loop: bool,
@@ -56,8 +65,22 @@ impl<'body, 'run> Body<'body, 'run> {
         let found = compiler.place("found", Type::Bool, Modifier::None);
         let (found_slot, row_count) = (found.slot, compiler.allocate(1));
         compiler.declare("found", None, Kind::Scalar(found));
-        let mut body =
-            Self { compiler, returns, returns_set, results, enclosing: vec![], found: found_slot, row_count };
+        let is_late = block.is_dynamic();
+        if is_late {
+            compiler.may_do_anything()?;
+        }
+        compiler.columns_win = block.columns_win;
+        let mut body = Self {
+            compiler,
+            returns,
+            returns_set,
+            results,
+            enclosing: vec![],
+            found: found_slot,
+            row_count,
+            caught: None,
+            is_late,
+        };
         let mut steps = vec![Step::Assign(plain_target(found_slot), Expr::Constant(false.into())), body.block(block)?];
         if returns == Returns::Value && !returns_set {
             steps.push(Step::Fail(fail(
@@ -69,6 +92,9 @@ impl<'body, 'run> Body<'body, 'run> {
     }
 
     fn steps(&mut self, written: &[tree::Step]) -> Result<Vec<Step>> {
+        if self.is_late {
+            return self.late_steps(written);
+        }
         let mut steps = Vec::new();
         for step in written {
             self.compiler.count_nodes(1)?;
@@ -113,10 +139,17 @@ impl<'body, 'run> Body<'body, 'run> {
             }
             tree::Step::Raise(raise) => self.raise(raise)?,
             tree::Step::Assert { condition, message } => self.assert(condition, message.as_ref())?,
-            tree::Step::RowCount(name) => {
-                let count = Expr::Coalesce(vec![Expr::Slot(self.row_count), Expr::Constant(0.into())]);
-                Step::Assign(self.compiler.target(&self.compiler.assignable(name)?, Type::Int8)?, count)
+            tree::Step::Diagnostics(items) => {
+                return items
+                    .iter()
+                    .try_for_each(|(name, item)| self.diagnostic(name, *item).map(|step| steps.push(step)));
             }
+            tree::Step::RaiseAgain => self.raise_again(),
+            tree::Step::Execute { command, into } => self.execute(command, into.as_ref())?,
+            tree::Step::ReturnExecuted(command) => {
+                self.require_set("RETURN QUERY").and_then(|()| self.return_executed(command))?
+            }
+            tree::Step::Call(call) => self.lazy_step(|body| body.procedure_call(call))?,
         };
         steps.push(step);
         Ok(())
@@ -163,6 +196,7 @@ impl<'body, 'run> Body<'body, 'run> {
     /// Whether `value` is a row whose fields go to those of `place` one by one, since it is not of the same type.
     fn is_taken_apart(&self, value: &Written, place: &Place) -> bool {
         match value {
+            _ if place.column.of == Type::record() => false,
             Written::Name(name) if self.compiler.is_record(name) => {
                 !self.compiler.variable_value(name).is_some_and(|it| it.is_ok_and(|it| it.of == place.column.of))
             }
@@ -275,6 +309,28 @@ impl<'body, 'run> Body<'body, 'run> {
             };
             Ok(Step::Run(Box::new(rows), allowed))
         })
+    }
+
+    /// The outputs go to the variables that were passed for them.
+    fn procedure_call(&mut self, call: &crate::syntax::tree::Call) -> Result<Step> {
+        self.compiler.named_records.clear();
+        let (statement, columns, outputs) = self.compiler.procedure_call(call)?;
+        let arguments = Vec::from_iter(call.arguments.iter().chain(call.named.iter().map(|(_, value)| value)));
+        let place = |output: Option<usize>| match output.map(|at| arguments[at]) {
+            Some(Written::Name(name)) => self.compiler.assignable(name),
+            _ => Err(syntax_error("a procedure's output parameter has an argument that is not writable")),
+        };
+        let places = outputs.into_iter().map(place).collect::<Checked<Vec<_>>>()?;
+        let (targets, unused) = (self.targets(&places, &columns.unwrap_or_default())?, self.compiler.allocate(1));
+        let rows = Rows {
+            statement,
+            lacks_record: self.compiler.take_record_test(),
+            targets,
+            shape: None,
+            found: unused,
+            row_count: unused,
+        };
+        Ok(Step::Run(Box::new(rows), RowsAllowed::Any))
     }
 
     fn targets(&mut self, places: &[Place], columns: &[Column]) -> Result<Vec<Target>> {
@@ -419,7 +475,7 @@ impl<'body, 'run> Body<'body, 'run> {
 /// The targets that a step assigns to whatever its data. A FOREACH over an empty array assigns nothing.
 fn assigned_names(step: &tree::Step) -> &[Name] {
     match step {
-        tree::Step::Assign { target, .. } | tree::Step::RowCount(target) => std::slice::from_ref(target),
+        tree::Step::Assign { target, .. } => std::slice::from_ref(target),
         tree::Step::Run { into: Some(into), .. } => &into.targets,
         tree::Step::Loop { head: tree::LoopHead::Rows { targets, .. }, .. } => targets,
         _ => &[],

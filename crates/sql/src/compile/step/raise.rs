@@ -27,6 +27,7 @@ impl Body<'_, '_> {
             |option: &Option<Written>| option.as_ref().map(|option| self.value(option, Type::Text)).transpose();
         let (code, message) = (option(&written.code)?, option(&written.message)?);
         let (detail, hint) = (option(&written.detail)?, option(&written.hint)?);
+        let [table, column, constraint] = written.names.each_ref().map(option);
         Ok(Step::Raise(Box::new(Raise {
             severity,
             format: written.format.clone(),
@@ -35,6 +36,7 @@ impl Body<'_, '_> {
             message,
             detail,
             hint,
+            names: [table?, column?, constraint?],
         })))
     }
 

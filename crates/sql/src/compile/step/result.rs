@@ -88,7 +88,7 @@ impl Body<'_, '_> {
         })
     }
 
-    fn require_set(&self, statement: &str) -> Result {
+    pub(super) fn require_set(&self, statement: &str) -> Result {
         match self.returns_set {
             true => Ok(()),
             false => {

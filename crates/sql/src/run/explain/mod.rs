@@ -33,7 +33,7 @@ impl Machine<'_> {
     #[cold]
     pub fn explain(&mut self, data: &Data, lines: &mut Buffer) -> Result {
         let (links, known_slots, shown) =
-            (self.links, self.plan.description.parameters.len(), vec![false; self.plan.routines.len()]);
+            (&self.plan.links[..], self.plan.description.parameters.len(), vec![false; self.plan.routines.len()]);
         let (findings, profile) = (lanes::Findings::default(), self.profile.take());
         let mut explainer = Explainer { machine: self, lines, depth: 0, links, known_slots, shown, findings, profile };
         explainer.data(data)?;
@@ -298,11 +298,19 @@ impl Explainer<'_, '_, '_> {
                 match &**head {
                     Head::While(expr) | Head::Elements { array: expr, .. } => self.expr(expr)?,
                     Head::Integers { bounds, .. } => self.exprs(bounds)?,
+                    Head::Executed(..) => {}
                     Head::Rows(rows) | Head::Cursor(rows) => self.data(&rows.statement)?,
                 }
                 self.node("Loop", |this| this.steps(body))
             }
             Step::Raise(raise) => self.exprs(&raise.arguments),
+            Step::Attempt(attempt) => attempt
+                .handlers
+                .iter()
+                .map(|it| &it.body)
+                .fold(self.steps(&attempt.body), |shown, body| shown.and_then(|()| self.steps(body))),
+            Step::Execute(..) | Step::Late(_) => self.node("A step that is planned when it is reached", |_| Ok(())),
+            Step::RaiseAgain(_) => Ok(()),
             Step::Exit(_) | Step::Continue(_) | Step::Return | Step::Emit(_) | Step::Fail(_) => Ok(()),
         })
     }

@@ -81,6 +81,7 @@ impl Lowering<'_> {
                 ColumnChange::SetIdentity(Box::new(self.generator(&options.items)?))
             }
             (AlterTableType::AtDropIdentity, _) => ColumnChange::DropIdentity { if_exists },
+            (kind, _) if let Some(switch) = super::trigger::switch(kind, &name) => return Ok(switch),
             (other, _) => {
                 let action = refused::words_of(other.as_str_name().trim_start_matches("AT_"));
                 return Err(unsupported(format!("ALTER TABLE ... {}", action.to_uppercase()), ALTER_HINT));

@@ -26,7 +26,7 @@ impl Lowering<'_> {
         })
     }
 
-    fn call(self, written: &pg::FuncCall) -> Checked<Call> {
+    pub fn call(self, written: &pg::FuncCall) -> Checked<Call> {
         #[rustfmt::skip]
         let pg::FuncCall {
             funcname, args, agg_order, agg_filter, agg_within_group, agg_star, agg_distinct, func_variadic,

@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, FunctionParameterMode as Mode};
 
 use super::names::{element_of_set, given, name, type_name};
-use super::{Lowering, each, inner, items, refuse, refused, required, unexpected};
+use super::{Lowering, each, inner, items, refuse, required, unexpected};
 use crate::command::Command;
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::syntax::schema_tree::{Argument, CreateFunction, FunctionChange, Schema};
@@ -14,9 +14,7 @@ impl Lowering<'_> {
     pub fn function(self, written: &pg::CreateFunctionStmt) -> Checked<CreateFunction> {
         let pg::CreateFunctionStmt { is_procedure, replace, funcname, parameters, return_type, options, sql_body } =
             written;
-        if *is_procedure {
-            return Err(refused::statement(self.text));
-        }
+
         refuse(&[(sql_body.is_some(), "RETURN or BEGIN ATOMIC as a body")], "Give the body as a string, after AS.")?;
         let parameters = each!(parameters, FunctionParameter).collect::<Checked<Vec<_>>>()?;
         let returns_table = parameters.iter().any(|parameter| parameter.mode() == Mode::FuncParamTable);
@@ -30,6 +28,7 @@ impl Lowering<'_> {
             strict: false,
             volatile: true,
             is_immutable: false,
+            is_procedure: *is_procedure,
             body: String::new(),
             checks_body: true,
             is_definer: false,
@@ -44,6 +43,9 @@ impl Lowering<'_> {
                 }
                 seen.push(&option.defname);
             }
+            if *is_procedure && !["language", "as", "security", "set"].contains(&option.defname.as_str()) {
+                return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition"));
+            }
             self.function_option(option, &mut function)?;
         }
         for (option, message) in [("language", "no language specified"), ("as", "no function body specified")] {
@@ -55,9 +57,6 @@ impl Lowering<'_> {
     }
 
     pub fn alter_function(self, written: &pg::AlterFunctionStmt) -> Checked<Schema> {
-        if written.objtype() == pg::ObjectType::ObjectProcedure {
-            return Err(refused::statement(self.text));
-        }
         let mut change = FunctionChange::default();
         let refused = || unsupported("this form of ALTER FUNCTION", "Use CREATE OR REPLACE FUNCTION.");
         for action in each!(&written.actions, DefElem) {
@@ -138,6 +137,11 @@ impl Lowering<'_> {
         let default = defexpr.as_deref().map(source).transpose()?;
         Ok(Argument { name: given(name), type_name: type_name(required(arg_type)?)?, input, output, default })
     }
+}
+
+/// None for `ROUTINE`, which fits both functions and procedures.
+pub fn are_procedures(kind: pg::ObjectType) -> Option<bool> {
+    (kind != pg::ObjectType::ObjectRoutine).then_some(kind == pg::ObjectType::ObjectProcedure)
 }
 
 /// A function's name, with the types of its inputs if they are given.

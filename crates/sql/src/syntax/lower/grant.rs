@@ -19,10 +19,11 @@ pub fn grant(written: &pg::GrantStmt) -> Checked<Grant> {
             let names = each!(objects, RangeVar).map(|table| table_name(table?)).collect::<Checked<_>>()?;
             (GrantedOn::Relations(names), &Privilege::ON_RELATIONS)
         }
-        ObjectType::ObjectFunction | ObjectType::ObjectRoutine if is_all => {
-            (GrantedOn::FunctionsIn(identifiers(objects)?), &[Privilege::Execute])
-        }
-        ObjectType::ObjectFunction | ObjectType::ObjectRoutine => {
+        ObjectType::ObjectFunction | ObjectType::ObjectRoutine | ObjectType::ObjectProcedure if is_all => (
+            GrantedOn::FunctionsIn(identifiers(objects)?, function::are_procedures(written.objtype())),
+            &[Privilege::Execute],
+        ),
+        ObjectType::ObjectFunction | ObjectType::ObjectRoutine | ObjectType::ObjectProcedure => {
             let functions = each!(objects, ObjectWithArgs).map(|written| function::signature(written?));
             (GrantedOn::Functions(functions.collect::<Checked<_>>()?), &[Privilege::Execute])
         }

@@ -31,6 +31,7 @@ mod session;
 mod source;
 mod statement;
 mod table;
+mod trigger;
 mod upkeep;
 mod user_type;
 mod window;
@@ -87,6 +88,14 @@ pub fn parse_whole(text: &str) -> Checked<Statement> {
 /// A statement on rows, as in a function.
 pub fn parse_data(text: &str) -> Checked<Data> {
     lower_once(text, Grammar::Statement, |lowering, tree| lowering.data(tree))
+}
+
+/// One in a function, which is not worth a place among the known shapes.
+pub fn parse_once(text: &str) -> Checked<Statement> {
+    lower_once(text, Grammar::Statement, |lowering, tree| match tree {
+        NodeEnum::CopyStmt(_) | NodeEnum::ExplainStmt(_) => Err(refused::statement(text)),
+        _ => lowering.statement(tree),
+    })
 }
 
 /// A statement that a session may run by itself.

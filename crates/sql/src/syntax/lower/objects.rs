@@ -90,9 +90,10 @@ impl Lowering<'_> {
         let subject = match (written.objtype(), inner(object)?) {
             (ObjectType::ObjectSchema, NodeEnum::String(schema)) => CommentSubject::Schema(schema.sval.clone()),
             (ObjectType::ObjectExtension, NodeEnum::String(name)) => CommentSubject::Extension(name.sval.clone()),
-            (ObjectType::ObjectFunction, NodeEnum::ObjectWithArgs(written)) => {
-                function::signature(written).map(|(name, types)| CommentSubject::Function(name, types))?
-            }
+            (
+                ObjectType::ObjectFunction | ObjectType::ObjectProcedure | ObjectType::ObjectRoutine,
+                NodeEnum::ObjectWithArgs(written),
+            ) => function::signature(written).map(|(name, types)| CommentSubject::Function(name, types))?,
             (ObjectType::ObjectColumn, _) => {
                 part_of_table().map(|(table, name)| CommentSubject::Column(table, name))?
             }

@@ -15,12 +15,12 @@ const STATEMENTS: &[(&[&str], &str)] = &[
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),
     (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, cursor, max_rows)."),
-    (&["call"], "Make it a function, and SELECT it."),
+    
     (&["comment", "import", "load", "reassign", "security"], "Leave it out."),
     // Each of these works as a statement of its own.
     (&["abort", "begin", "close", "commit", "copy", "deallocate", "declare", "discard", "explain", "fetch", "move", "grant",
         "refresh", "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "unlisten"],
-        "Only SELECT, INSERT, UPDATE, DELETE and MERGE can stand in a function or after EXPLAIN."),
+        "Send it as a statement of its own. It cannot stand in a function, in a procedure or after EXPLAIN."),
 ];
 
 /// The words that follow CREATE, ALTER or DROP.
@@ -28,8 +28,8 @@ const STATEMENTS: &[(&[&str], &str)] = &[
 const OBJECTS: &[(&[&str], &str)] = &[
     
     (&["type"], "Use an enum, a composite type or a domain."),
-    (&["procedure"], "Use a function."),
-    (&["trigger", "rule"], "Write through a function."),
+    
+    (&["rule"], "Use a trigger."),
     (&["database"], "There is one database, tidemark."),
 ];
 

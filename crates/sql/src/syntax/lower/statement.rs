@@ -15,6 +15,8 @@ impl Lowering<'_> {
             return Ok(statement);
         } else if let Some(statement) = self.type_statement(written)? {
             return Ok(Statement::Schema(Schema::Type(statement)));
+        } else if let Some(statement) = self.trigger_statement(written)? {
+            return Ok(Statement::Schema(statement));
         }
         Ok(match written {
             NodeEnum::CreateStmt(create) => Statement::Schema(Schema::CreateTable(self.create_table(create)?)),
@@ -56,6 +58,7 @@ impl Lowering<'_> {
             NodeEnum::GrantStmt(grant) => Statement::Schema(Schema::Grant(super::grant::grant(grant)?)),
             NodeEnum::AlterFunctionStmt(alter) => Statement::Schema(self.alter_function(alter)?),
             NodeEnum::ExplainStmt(explain) => self.explain(explain)?,
+            NodeEnum::CallStmt(call) => Statement::Call(Box::new(self.call(required(&call.funccall)?)?)),
             NodeEnum::DoStmt(block) => Statement::Do(self.anonymous_block(block)?),
             NodeEnum::CopyStmt(copy) => Statement::Data(Data::Insert(Box::new(self.copy_insert(copy)?))),
             other => Statement::Data(self.data(other)?),
@@ -80,9 +83,15 @@ impl Lowering<'_> {
         Ok(match written.remove_type() {
             ObjectType::ObjectSchema => Schema::DropNamespaces { names: identifiers(objects)?, if_exists, cascade },
             ObjectType::ObjectExtension => Schema::DropExtensions { names: identifiers(objects)?, if_exists, cascade },
-            ObjectType::ObjectFunction => {
+            kind @ (ObjectType::ObjectFunction | ObjectType::ObjectProcedure | ObjectType::ObjectRoutine) => {
+                let are_procedures = super::function::are_procedures(kind);
                 let functions = each!(objects, ObjectWithArgs).map(|function| super::function::signature(function?));
-                Schema::DropFunctions { functions: functions.collect::<Checked<_>>()?, if_exists, cascade }
+                Schema::DropFunctions {
+                    functions: functions.collect::<Checked<_>>()?,
+                    are_procedures,
+                    if_exists,
+                    cascade,
+                }
             }
             kind => Schema::DropRelations { kind: self.relation_kind(kind)?, names: names()?, if_exists, cascade },
         })

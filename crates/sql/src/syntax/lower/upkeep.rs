@@ -42,7 +42,10 @@ pub fn statement(written: &NodeEnum) -> Checked<Option<Statement>> {
         }
         NodeEnum::AlterOwnerStmt(alter) => match (alter.object_type(), alter.object.as_deref().map(inner).transpose()?)
         {
-            (ObjectType::ObjectFunction, Some(NodeEnum::ObjectWithArgs(written))) => {
+            (
+                ObjectType::ObjectFunction | ObjectType::ObjectProcedure | ObjectType::ObjectRoutine,
+                Some(NodeEnum::ObjectWithArgs(written)),
+            ) => {
                 let (name, types) = function::signature(written)?;
                 (Tag::AlterFunction, Owned::Function(name, types), required(&alter.newowner)?)
             }

@@ -24,14 +24,6 @@ pub static TABLES: &[SystemTable] = &[
             rngsubdiff:regproc",
         rows: none,
     },
-    SystemTable {
-        name: "pg_trigger",
-        oid: 2620,
-        columns: "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char tgisinternal:bool \
-            tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool tginitdeferred:bool tgnargs:int2 \
-            tgattr:int2vector tgargs:bytea tgqual:text tgoldtable:name tgnewtable:name",
-        rows: none,
-    },
     // Refused while it would have rows. Psycopg reads it after a DECLARE has failed, and a refusal would hide that error.
     SystemTable {
         name: "pg_cursors",

@@ -2,7 +2,6 @@
 
 use tidemark_value::{Modifier, Type, Value};
 
-use super::absent::none;
 use super::types::catalog_name;
 use super::{Rows, SystemTable, row};
 use crate::catalog::Language;
@@ -120,7 +119,7 @@ pub static TABLES: &[SystemTable] = &[
             action_condition:varchar action_statement:varchar action_orientation:varchar action_timing:varchar \
             action_reference_old_table:name action_reference_new_table:name action_reference_old_row:name \
             action_reference_new_row:name created:timestamptz",
-        rows: none,
+        rows: super::triggers::standard_rows,
     },
 ];
 
@@ -283,7 +282,7 @@ fn routines(objects: &Objects, rows: &mut Rows) {
     for routine @ Routine { function, .. } in &objects.routines {
         let table = objects.relation_of_row_type(routine.result);
         let of = if let ([(_, only)], None) = (&function.results[..], table) { Some(*only) } else { None };
-        row!(rows, routine_schema: objects.schema_name(routine.schema), routine_name: &routine.name,
+        row!(rows, routine_schema: objects.schema_name(routine.schema), routine_name: &routine.name, routine_type: function.kind(),
             data_type: of.map_or_else(|| if table.is_some() { "USER-DEFINED" } else { "record" }.to_owned(), data_type),
             type_udt_schema: table.map_or(Some("pg_catalog"), |table| objects.schema_name(table.schema)),
             type_udt_name: of.map_or_else(|| table.map_or("record", |table| &table.name).to_owned(), catalog_name),

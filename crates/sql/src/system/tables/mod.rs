@@ -8,6 +8,7 @@ mod extensions;
 mod information_schema;
 mod relations;
 mod routines;
+mod triggers;
 pub mod types;
 mod user_types;
 
@@ -70,6 +71,7 @@ static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
         relations::TABLES,
         types::TABLES,
         user_types::TABLES,
+        triggers::TABLES,
         routines::TABLES,
         extensions::TABLES,
         cluster::TABLES,

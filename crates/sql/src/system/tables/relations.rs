@@ -79,6 +79,7 @@ pub static TABLES: &[SystemTable] = &[
             dependencies_on_keys(objects, rows);
             dependencies_of_texts(objects, rows);
             super::user_types::dependencies(objects, rows);
+            super::triggers::dependencies(objects, rows);
             dependencies_with_functions(objects, rows);
             super::extensions::dependencies(objects, rows)
         },
@@ -179,7 +180,7 @@ fn classes(objects: &Objects, rows: &mut Rows) {
             relam: method, relfilenode: if matches!(relation.kind, 'v' | 'c') { 0 } else { relation.oid }, relkind: relation.kind,
             relhasindex: relation.has_indexes, relnatts: relation.columns.last().map_or(0, |last| last.number),
             relchecks: relation.check_count, relhasrules: relation.query.is_some(), relispopulated: !relation.is_unpopulated,
-            relhastriggers: relation.has_foreign_keys,
+            relhastriggers: relation.has_triggers,
             relreplident: replica_identity,
             relacl: privileges::listed(objects, if relation.kind == 'S' { "s" } else { "r" }, &relation.grants));
     }
@@ -397,7 +398,7 @@ fn descriptions(objects: &Objects, rows: &mut Rows) {
 fn table_summaries(objects: &Objects, rows: &mut Rows) {
     for table in of_kind(objects, 'r') {
         row!(rows, schemaname: objects.schema_name(table.schema), tablename: &table.name,
-            tableowner: &objects.caller.founder, hasindexes: table.has_indexes, hastriggers: table.has_foreign_keys);
+            tableowner: &objects.caller.founder, hasindexes: table.has_indexes, hastriggers: table.has_triggers);
     }
 }
 

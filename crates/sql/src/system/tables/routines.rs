@@ -55,7 +55,7 @@ fn routines(objects: &Objects, rows: &mut Rows) {
         row!(rows, oid: routine.oid, proname: &routine.name, pronamespace: routine.schema,
             prolang: if function.language == Language::Sql { SQL } else { PLPGSQL },
             prorows: Value::Real(if function.returns_set { 1000.0 } else { 0.0 }),
-            prosecdef: function.is_definer, proisstrict: function.strict, proretset: function.returns_set,
+            prokind: if function.is_procedure { 'p' } else { 'f' }, prosecdef: function.is_definer, proisstrict: function.strict, proretset: function.returns_set,
             provolatile: if function.volatile { 'v' } else if function.is_immutable { 'i' } else { 's' }, prorettype: routine.result,
             pronargs: function.inputs().count() as i64, pronargdefaults: defaults.len() as i64,
             proargtypes: Value::vector(function.inputs().map(|input| input.modifier().oid(input.of).into())),

@@ -82,6 +82,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
         for key in manifest.definitions("foreign key") {
             self.foreign_key(key, lacking_rows)?;
         }
+        self.in_any_order("trigger", manifest.definitions("trigger"), "")?;
         self.in_any_order("view", manifest.definitions("view"), "")?;
         for Definition { name, statement, .. } in manifest.definitions("comment") {
             let failure = self.define(statement)?.err().filter(|failure| !a4fe59d::is_stale_comment(manifest, failure));

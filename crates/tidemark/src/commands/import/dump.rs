@@ -32,7 +32,7 @@ pub enum Kind {
         /// By column, but for arrays.
         types: BTreeMap<String, ColumnType>,
     },
-    /// It runs after them: a foreign key, a constraint that is NOT VALID, a comment, which may be on either, or a refresh.
+    /// It runs after them: a foreign key, a constraint that is NOT VALID, a trigger, a comment, which may be on those, or a refresh.
     Late(Option<ForeignKey>),
     /// A call of `setval`.
     Counter { sequence: String, value: i64, is_called: bool },
@@ -203,7 +203,7 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
             types: create.table_elts.iter().filter_map(column_and_type).collect(),
         },
         NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
-        NodeEnum::CommentStmt(_) | NodeEnum::RefreshMatViewStmt(_) => Kind::Late(None),
+        NodeEnum::CommentStmt(_) | NodeEnum::CreateTrigStmt(_) | NodeEnum::RefreshMatViewStmt(_) => Kind::Late(None),
         // `pg_dump` writes this only for a constraint that is NOT VALID, which the rows need not pass.
         NodeEnum::AlterDomainStmt(_) => Kind::Late(None),
         NodeEnum::SelectStmt(select) => kind_of_call(select).context("pg_dump writes no such query")?,
@@ -227,6 +227,7 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
         {
             match (command.subtype(), command.def.as_deref().and_then(inner)) {
                 (AlterTableType::AtChangeOwner, _) => Kind::Ownership,
+                (kind, _) if kind.as_str_name().contains("Trig") => Kind::Late(None),
                 (_, Some(NodeEnum::Constraint(key))) if key.contype() == ConstrType::ConstrForeign => {
                     Kind::Late(Some(ForeignKey {
                         child: key_of(alter.relation.as_ref(), &key.fk_attrs)?,
