@@ -138,6 +138,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Partial, expression and covering indexes](index-forms.md)
 - [Reports and loaders](reports-and-loaders.md)
 - [Enums, domains and composite types](user-types.md)
+- [Triggers, handlers and dynamic SQL](triggers.md)
+- [Sessions' time zones](time-zones.md)
 - [A lone text key is an id](text-keys.md)
 - [Privileges on single objects](privileges.md)
 - [When a cached plan may be used](plans-and-schemas.md)

@@ -5,7 +5,6 @@ only its bug fixes are in the product. Its own commits are gone, so the ids that
 
 | left out | its page in that commit's `journal/` |
 | --- | --- |
-| Time zones of sessions | `time-zones.md` |
 | Streamed cursors and answers | `streaming.md` |
 | Windows for bulk writes | [It is here](long-scans.md). |
 | Chains of runs on hot rows | `running-ahead.md` |
@@ -15,6 +14,6 @@ only its bug fixes are in the product. Its own commits are gone, so the ids that
 
 [Packs for long scans](long-scans.md), [less memory](what-is-left-of-the-cpu.md) and [shorter waits for a booking](the-slowest-bookings.md) are now in the product.
 COPY's options have also since been taken from it. Those that go by columns' names now wait for format 12, since an older leader would ignore them.
-Time zones need such a gate too, and whatever depends on the session's zone must then be kept out of indexes and generated columns.
+So have [time zones](time-zones.md), behind the same gate.
 
 Its `unsettled.md` has more leads than ours, and two mends of the simulator's checks (`has_suspended` and `before_fill`) are still only there.

@@ -178,7 +178,8 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
                 .lock_holder
                 .map_or(Ok(()), |holder| advisory::require_holder(holder, &program.held_locks, access))?;
             let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
-            run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access)
+            let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
+            zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))
         };
         report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
     }

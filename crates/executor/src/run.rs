@@ -60,7 +60,7 @@ impl Run<'_> {
             let mut guard = self.guard(call, access);
             let mut guesses = call.guesses.clone();
             let caller = self.caller(program, call, grantee.as_ref(), &mut guesses);
-            let result = catch_panic(|| self.call(call, index, caller, &mut draws, &mut context, &mut guard));
+            let result = as_call(call, || self.call(call, index, caller, &mut draws, &mut context, &mut guard));
             written.note(index, &guard);
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             asides.extend(draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
@@ -410,4 +410,10 @@ fn with_findings(answer: Answer, guard: Guard) -> Answer {
     let (has_written, notes) = (guard.has_written_any, guard.into_notes());
     let is_fruitless = answer.is_fruitless && !has_written && (answer.can_change_rows || notes.for_update.is_empty());
     Answer { rows_written, notes, is_fruitless, ..answer }
+}
+
+/// Runs `work` in the time zone of `call`, and catches a panic.
+#[inline]
+fn as_call<T>(call: &Call, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    catch_panic(|| tidemark_sql::setting::time_zone(call.settings.as_deref())?.apply(work))
 }

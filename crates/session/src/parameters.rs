@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_base::Reservation;
 use tidemark_executor::{Digest, sent_digest};
-use tidemark_value::{Result, SqlError, Timestamp, Type, Value, wire, work};
+use tidemark_value::{Result, SqlError, Type, Value, wire, work};
 
 use crate::errors;
 use crate::memory::Reserve;
@@ -45,17 +45,6 @@ impl SentParameters {
 }
 
 impl<Data: AsRef<[u8]>> Parameters<'_, Data> {
-    /// Whether one of them is read by the session's time zone.
-    pub fn has_local_time(&self) -> bool {
-        let is_local = |(index, (bytes, &oid)): (usize, (&Option<Data>, &u32))| {
-            let Some(text) = bytes.as_ref().filter(|_| !self.formats.is_binary(index)) else { return false };
-            let is_local = |text: &str| Timestamp::is_local_time(text.trim_matches(['{', '}', '"', ' ']));
-            Type::from_oid(oid).is_some_and(|of| of.element().unwrap_or(of) == Type::Timestamptz)
-                && String::from_utf8_lossy(text.as_ref()).split(',').any(is_local)
-        };
-        self.data.iter().zip(self.oids).enumerate().any(is_local)
-    }
-
     /// See [`tidemark_executor::Call::sent`].
     pub fn digest(&self, declared: &[Type]) -> Digest {
         let oid = |at: usize| declared.get(at).unwrap_or(&Type::Unknown).oid();

@@ -25,7 +25,7 @@ use crate::memory::{GRAIN_BYTES, Reserve};
 use crate::protocol::reply::{self, Formats, Severity};
 use crate::protocol::{CopyWriter, Hangup};
 use crate::savepoints::Innermost;
-use crate::settings::NoticeLevel;
+use crate::settings::{NoticeLevel, TextStyle};
 use crate::statements::Savepoint;
 use crate::{Host, errors};
 use tidemark_base::{MemoryPool, Reservation};
@@ -53,10 +53,10 @@ enum Gap {
     Fetch(Fetch),
     /// A row of settings, some of which describe the transaction and are known once that has committed.
     Show(Vec<Shown>),
-    /// A FETCH or MOVE that cannot fail. A portal has formats. The flag is `has_iso_intervals`.
-    Motion(Declared, Motion, Option<Formats>, bool),
+    /// A FETCH or MOVE that cannot fail. A portal has formats.
+    Motion(Declared, Motion, Option<Formats>, TextStyle),
     /// The same for a portal that is read in parts, through the last.
-    KeptMotion(Declared, Motion, bool, Cursor),
+    KeptMotion(Declared, Motion, TextStyle, Cursor),
 }
 
 pub enum Shown {
@@ -68,7 +68,7 @@ pub enum Shown {
 pub struct AnswerGap {
     pub style: Style,
     pub notice_level: NoticeLevel,
-    pub has_iso_intervals: bool,
+    pub text_style: TextStyle,
     /// Whether PostgreSQL looks at none of its names before Execute, as for DDL.
     pub is_utility: bool,
     /// The state that the session goes back to if the call fails.
@@ -120,7 +120,7 @@ pub struct Unfetched {
     rows: Rows,
     /// A FETCH has no rows of its own, but those of its cursor.
     passed: Option<Passed>,
-    has_iso_intervals: bool,
+    text_style: TextStyle,
     /// The number of the last row that its query has locked and a later call has changed, or 0.
     last_changed: Arc<Mutex<u64>>,
     _memory: Kept,
@@ -237,7 +237,7 @@ impl Replies {
             tag,
             rows: Rows::of(rows, spool),
             passed: None,
-            has_iso_intervals: false,
+            text_style: TextStyle::default(),
             last_changed: Arc::default(),
             _memory: Kept { total: self.kept.clone(), bytes },
         }
@@ -269,10 +269,10 @@ impl Replies {
         cursor: Declared,
         motion: Motion,
         formats: Option<Formats>,
-        has_iso_intervals: bool,
+        text_style: TextStyle,
     ) {
         assert!(self.has_gaps(), "it waits for a call");
-        self.gaps.push((self.output.len(), Gap::Motion(cursor, motion, formats, has_iso_intervals)));
+        self.gaps.push((self.output.len(), Gap::Motion(cursor, motion, formats, text_style)));
     }
 
     /// Moves a cursor whose query has run, and answers. The extended protocol has `formats`, and has described the columns.
@@ -281,7 +281,7 @@ impl Replies {
         cursor: &Declared,
         motion: &Motion,
         formats: Option<&Formats>,
-        has_iso_intervals: bool,
+        text_style: &TextStyle,
         host: &mut impl Host,
     ) -> Result<(), SqlError> {
         let mut passed = cursor.advance(motion)?;
@@ -291,8 +291,8 @@ impl Replies {
                 reply::row_description(&mut self.output, &columns, &Formats::Text);
             }
             let formats = formats.unwrap_or(&Formats::Text);
-            let is_iso = |column| has_iso_intervals && !formats.is_binary(column);
-            let write = |out: &mut _, row: &_| reply::data_row(out, row, &columns, formats);
+            let is_iso = |column| text_style.has_iso_intervals && !formats.is_binary(column);
+            let write = |out: &mut _, row: &_| text_style.zone.apply(|| reply::data_row(out, row, &columns, formats));
             self.write_in_parts(count, |count| passed.take(count), is_iso, write, host).await;
         }
         let verb = if motion.returns_rows { "FETCH" } else { "MOVE" };
@@ -305,22 +305,22 @@ impl Replies {
         &mut self,
         cursor: Declared,
         motion: &Motion,
-        has_iso_intervals: bool,
+        text_style: TextStyle,
     ) -> Result<Cursor, SqlError> {
         self.check_may_keep_more()?;
         let kept = Cursor::default();
         match self.has_gaps() {
             true => {
-                let gap = Gap::KeptMotion(cursor, motion.clone(), has_iso_intervals, kept.clone());
+                let gap = Gap::KeptMotion(cursor, motion.clone(), text_style, kept.clone());
                 self.gaps.push((self.output.len(), gap));
             }
-            false => *kept.lock() = Some(self.keep_passed(&cursor, cursor.advance(motion)?, has_iso_intervals)),
+            false => *kept.lock() = Some(self.keep_passed(&cursor, cursor.advance(motion)?, text_style)),
         }
         Ok(kept)
     }
 
-    fn keep_passed(&self, cursor: &Declared, passed: Passed, has_iso_intervals: bool) -> Unfetched {
-        Unfetched { passed: Some(passed), has_iso_intervals, ..self.keep(cursor.columns(), None, Vec::new(), None) }
+    fn keep_passed(&self, cursor: &Declared, passed: Passed, text_style: TextStyle) -> Unfetched {
+        Unfetched { passed: Some(passed), text_style, ..self.keep(cursor.columns(), None, Vec::new(), None) }
     }
 
     /// Writes more rows of a portal, or leaves a gap for them.
@@ -397,14 +397,14 @@ impl Replies {
                     self.write_answer(answer, gap, has_tag, host).await;
                 }
                 Gap::Fetch(fetch) => self.write_fetch(&fetch, host).await,
-                Gap::KeptMotion(cursor, motion, has_iso_intervals, kept) => {
+                Gap::KeptMotion(cursor, motion, text_style, kept) => {
                     let passed = cursor.advance(&motion).expect("its query has run, and it can move that way");
-                    *kept.lock() = Some(self.keep_passed(&cursor, passed, has_iso_intervals));
+                    *kept.lock() = Some(self.keep_passed(&cursor, passed, text_style));
                 }
                 Gap::Show(row) => self.write_settings(row, &show),
-                Gap::Motion(cursor, motion, formats, has_iso_intervals) => {
+                Gap::Motion(cursor, motion, formats, text_style) => {
                     let moved =
-                        Box::pin(self.write_motion(&cursor, &motion, formats.as_ref(), has_iso_intervals, host)).await;
+                        Box::pin(self.write_motion(&cursor, &motion, formats.as_ref(), &text_style, host)).await;
                     moved.expect("its query has run, and it can move that way");
                 }
             }
@@ -458,10 +458,10 @@ impl Replies {
                 *last = (*last).max(*row);
             }
         }
-        if gap.has_iso_intervals && !matches!(gap.style, Style::Fetch(_)) {
+        if gap.text_style.has_iso_intervals && !matches!(gap.style, Style::Fetch(_)) {
             show_rows_in_iso_8601(&mut answer.rows, |column| gap.style.is_text(column));
         }
-        let has_iso_intervals = gap.has_iso_intervals;
+        let text_style = gap.text_style;
         let columns = answer.columns.as_deref().unwrap_or_default();
         if let Style::DescribedPortal(formats, _) = &gap.style {
             reply::row_description(&mut self.output, columns, formats);
@@ -479,15 +479,17 @@ impl Replies {
             Style::Portal(formats) | Style::DescribedPortal(formats, _) => formats,
             Style::CopyOut(options) => {
                 let mut writer = CopyWriter::begin(&mut self.output, &options, columns);
-                self.write_rows(&answer.rows, |out, row| writer.row(out, row), host).await;
-                let is_iso = |_| has_iso_intervals && options.format != CopyFormat::Binary;
-                let spooled = self.write_spool(answer.spool, is_iso, |out, row| writer.row(out, row), host).await;
+                self.write_rows(&answer.rows, |out, row| text_style.zone.apply(|| writer.row(out, row)), host).await;
+                let is_iso = |_| text_style.has_iso_intervals && options.format != CopyFormat::Binary;
+                let spooled = self
+                    .write_spool(answer.spool, is_iso, |out, row| text_style.zone.apply(|| writer.row(out, row)), host)
+                    .await;
                 writer.end(&mut self.output);
                 return reply::command_complete(&mut self.output, Tag::Copy((answer.rows.len() + spooled) as u64));
             }
             Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
                 let kept = self.keep(answer.columns, Some(answer.tag), answer.rows, answer.spool);
-                let kept = Unfetched { has_iso_intervals, ..kept };
+                let kept = Unfetched { text_style, ..kept };
                 self.watched.extend(answer.watched_as.map(|call| (call, kept.last_changed.clone())));
                 *cursor.lock() = Some(kept);
                 if let Style::Fetch(fetch) = &gap.style {
@@ -496,10 +498,21 @@ impl Replies {
                 return;
             }
         };
-        self.write_rows(&answer.rows, |out, row| reply::data_row(out, row, columns, &formats), host).await;
+        self.write_rows(
+            &answer.rows,
+            |out, row| text_style.zone.apply(|| reply::data_row(out, row, columns, &formats)),
+            host,
+        )
+        .await;
         if answer.spool.is_some() {
-            let is_iso = |column| has_iso_intervals && !formats.is_binary(column);
-            self.write_spool(answer.spool, is_iso, |out, row| reply::data_row(out, row, columns, &formats), host).await;
+            let is_iso = |column| text_style.has_iso_intervals && !formats.is_binary(column);
+            self.write_spool(
+                answer.spool,
+                is_iso,
+                |out, row| text_style.zone.apply(|| reply::data_row(out, row, columns, &formats)),
+                host,
+            )
+            .await;
         }
         if has_tag {
             reply::command_complete(&mut self.output, answer.tag);
@@ -508,11 +521,12 @@ impl Replies {
 
     async fn write_fetch(&mut self, fetch: &Fetch, host: &mut impl Host) {
         let mut unfetched = fetch.cursor.lock().take().expect("a portal's call is answered before its later fetches");
-        let Unfetched { columns, rows, passed, has_iso_intervals, .. } = &mut unfetched;
+        let Unfetched { columns, rows, passed, text_style, .. } = &mut unfetched;
         let take = |count| passed.as_mut().map_or_else(|| rows.take(count), |passed| passed.take(count));
-        let is_iso = |column| *has_iso_intervals && !fetch.formats.is_binary(column);
-        let write =
-            |out: &mut _, row: &_| reply::data_row(out, row, columns.as_deref().unwrap_or_default(), &fetch.formats);
+        let is_iso = |column| text_style.has_iso_intervals && !fetch.formats.is_binary(column);
+        let write = |out: &mut _, row: &_| {
+            text_style.zone.apply(|| reply::data_row(out, row, columns.as_deref().unwrap_or_default(), &fetch.formats))
+        };
         // As in PostgreSQL, a tag counts only the last part.
         let count = self.write_in_parts(fetch.rows_max, take, is_iso, write, host).await as u64;
         match unfetched.tag {

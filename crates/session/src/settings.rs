@@ -9,13 +9,13 @@ use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
     ASSIGNED_SCOPE, AT, AWAIT_STANDBY, BUSY_COLUMNS, COUNTERS, DIRECT_CONNECTION, HOLD_WRITES, INHERITED,
-    KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING,
-    ROW_SECURITY, SCOPE, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS,
-    WRITE_TIME, changed, check_free, inherited, known, logged_duration, parse_duration, show_duration,
+    KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE,
+    TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS,
+    WRITE_TIME, ZONE_UNLIKE_UTC, changed, check_free, inherited, known, logged_duration, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
-use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
+use tidemark_value::{ChangedSettings, Result, SqlError, Type, Zone, sqlstate};
 
 pub const VALUE_BYTES_MAX: usize = 1024;
 const NAME_BYTES_MAX: usize = 256;
@@ -45,14 +45,21 @@ pub struct Settings {
     pub default_read_only: bool,
     /// `client_min_messages`.
     pub notice_level: NoticeLevel,
-    /// `IntervalStyle`, which bears only on how results are sent.
-    pub has_iso_intervals: bool,
+    pub text_style: TextStyle,
     pub logged_kinds: LoggedKinds,
     pub logged_duration: LoggedDuration,
     /// Those that no code here acts on, by lower-case name, where they differ from the default.
     others: BTreeMap<Cow<'static, str>, String>,
     /// What goes with each statement, for `current_setting` and `pg_settings`. Most connections have nothing to send.
     pub changed: Option<Arc<ChangedSettings>>,
+}
+
+/// How values are written as text, and read from it.
+#[derive(Clone, Debug, Default)]
+pub struct TextStyle {
+    /// `IntervalStyle`, which bears only on how results are sent.
+    pub has_iso_intervals: bool,
+    pub zone: Zone,
 }
 
 /// The least severity of the notices that a client wants, as an index into [`SEVERITIES`].
@@ -117,17 +124,7 @@ impl Settings {
             settings.set(&name.to_ascii_lowercase(), value)?;
         }
         for (name, value) in direct.filter(|(name, _)| !name.eq_ignore_ascii_case(PREFER_LEADER)) {
-            match settings.set(&name.to_ascii_lowercase(), value) {
-                // Some drivers always send the machine's zone. They are told that it is UTC, and read offsets anyway. Only
-                // what depends on the zone is refused.
-                Err(error)
-                    if error.code == sqlstate::FEATURE_NOT_SUPPORTED && name.eq_ignore_ascii_case("timezone") =>
-                {
-                    settings.others.insert(LOGIN_TIME_ZONE.into(), value.clone());
-                    settings.note_change(LOGIN_TIME_ZONE);
-                }
-                result => result?,
-            }
+            settings.set(&name.to_ascii_lowercase(), value)?;
         }
         if settings.request_id.is_some() { Err(crate::errors::stray_request_id()) } else { Ok(settings) }
     }
@@ -173,7 +170,7 @@ impl Settings {
                 let style = INTERVAL_STYLES.iter().position(|style| style.eq_ignore_ascii_case(value));
                 let style = style
                     .ok_or_else(|| SqlError::unsupported(format_args!("setting IntervalStyle to \"{value}\""), hint))?;
-                self.has_iso_intervals = style == 1;
+                self.text_style.has_iso_intervals = style == 1;
             }
             "client_min_messages" if NoticeLevel::wanted(value).0.is_none() && !is_debug_level(value) => {
                 return Err(invalid(name, value));
@@ -185,10 +182,14 @@ impl Settings {
             "extra_float_digits" if value.trim().parse::<f64>().is_ok_and(|digits| digits < 1.0) => {
                 return Err(SqlError::unsupported("extra_float_digits below 1", "Use round()."));
             }
-            "timezone" => {
-                self.set_other(name, value)?;
-                self.others.remove(LOGIN_TIME_ZONE);
-                self.note_change(LOGIN_TIME_ZONE);
+            TIME_ZONE => {
+                let zone = Zone::of_setting(value)?;
+                match zone.is_like_utc() {
+                    true => self.others.remove(ZONE_UNLIKE_UTC),
+                    false => self.others.insert(ZONE_UNLIKE_UTC.into(), zone.name().to_owned()),
+                };
+                self.text_style.zone = zone;
+                self.note_change(ZONE_UNLIKE_UTC);
             }
             BUSY_COLUMNS | COUNTERS => self.set_other(name, &tidemark_sql::counters::parse(name, value)?)?,
             "lock_timeout" => self.set_other(name, &show_duration(parse_duration(name, value)?))?,
@@ -227,10 +228,6 @@ impl Settings {
         self.has_jdbc_date_style || self.has_jdbc_name
     }
 
-    pub fn login_time_zone(&self) -> Option<&str> {
-        changed(self.changed.as_deref(), LOGIN_TIME_ZONE)
-    }
-
     /// None is the default.
     pub fn search_path(&self) -> Option<&str> {
         changed(self.changed.as_deref(), "search_path")
@@ -259,11 +256,6 @@ impl Settings {
     /// Gives a setting the value that it has in `initial`.
     pub fn reset(&mut self, name: &str, initial: &Self) -> Result<()> {
         match initial.show(name) {
-            _ if let Some(zone) = initial.others.get(LOGIN_TIME_ZONE).filter(|_| name == "timezone") => {
-                self.others.insert(LOGIN_TIME_ZONE.into(), zone.clone());
-                self.note_change(LOGIN_TIME_ZONE);
-                Ok(())
-            }
             Some(value) => self.set(name, &value),
             None => self.set(name, ""),
         }?;
@@ -301,7 +293,8 @@ impl Settings {
             "idle_in_transaction_session_timeout" => {
                 show_duration(self.idle_in_transaction_timeout.unwrap_or_default())
             }
-            "intervalstyle" => INTERVAL_STYLES[usize::from(self.has_iso_intervals)].to_owned(),
+            TIME_ZONE => self.text_style.zone.name().to_owned(),
+            "intervalstyle" => INTERVAL_STYLES[usize::from(self.text_style.has_iso_intervals)].to_owned(),
             "default_transaction_read_only" => show_bool(self.default_read_only),
             _ => self.others.get(name).map(String::as_str).or_else(|| known(name)?.default())?.to_owned(),
         })

@@ -442,16 +442,14 @@ impl Draws {
         Some(std::mem::take(&mut self.current)).filter(|values| !values.is_empty())
     }
 
-    /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
-    #[inline]
     pub(crate) fn has_shortfall(&self) -> bool {
-        let Shortfall { demands, lacks_last_values, lock, errand } = &self.shortfall;
-        !demands.is_empty() || *lacks_last_values || lock.is_some() || errand.is_some()
+        self.shortfall.lacks_values() || self.shortfall.lock.is_some() || self.shortfall.errand.is_some()
     }
 
+    /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
+    #[inline]
     pub fn take_shortfall(&mut self) -> Option<Shortfall> {
-        let lacks = self.shortfall.lacks_values() || self.shortfall.lock.is_some() || self.shortfall.errand.is_some();
-        lacks.then(|| std::mem::take(&mut self.shortfall))
+        self.has_shortfall().then(|| std::mem::take(&mut self.shortfall))
     }
 
     /// Returns the last values that the statement has drawn or set.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use tidemark_base::{Access, CatalogUses, FunctionUses, Stop};
-use tidemark_value::{Context, Type, Value};
+use tidemark_value::{Context, Type, Value, Zone};
 
 use crate::catalog::{Catalog, Dependencies, Dependency, Function};
 use crate::compile::{Compiled, compile_attached, compile_statement, failing_routine, trigger_callee};
@@ -267,9 +267,19 @@ impl Engine {
         if let Some(plan) = self.cached_plan(text, types, access)? {
             return Ok(plan);
         }
+        // A plan that is right in only one zone is kept under its name, so that sessions in two zones do not take turns to compile.
+        let zone = Zone::in_force();
+        let marked = (zone.name() != Zone::UTC.name()).then(|| format!("{}\0{text}", zone.name()));
+        if let Some(marked) = &marked
+            && let Some(plan) = self.cached_plan(marked, types, access)?
+        {
+            return Ok(plan);
+        }
         let plan = self.compile(None, text, types, access)?;
         let may_hold_password = matches!(plan.action, Action::Role(_));
         if !may_hold_password && !plan.dependencies.all().iter().any(Dependency::is_uncommitted) {
+            let is_of_zone = plan.dependencies.all().iter().any(|it| matches!(it, Dependency::TimeZone(_)));
+            let text = marked.as_deref().filter(|_| is_of_zone).unwrap_or(text);
             self.plans.insert((text.into(), types.into()), plan.clone());
         }
         Ok(plan)
@@ -352,7 +362,7 @@ impl Engine {
                 && routines.iter().any(|(it, links)| it.volatile && (reads(it) || !links.is_empty()));
             description.reads_sequences = unit.reads_sequences;
             description.looks_up_names = unit.looks_up_names || !routines.is_empty();
-            description.assumes_formats = unit.assumes.utc || unit.assumes.interval_style;
+            description.assumes_formats = unit.assumes.time_zone || unit.assumes.interval_style;
             let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks || unit.signals;
             description.is_lookup =
                 unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;

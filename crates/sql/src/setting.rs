@@ -1,12 +1,12 @@
 //! The settings that every connection has, and the values that each accepts. A session keeps their values, and the engine
 //! shows them in `pg_settings`.
 //!
-//! A setting that would change what SQL means, such as the time zone, accepts only the value that is implemented.
+//! A setting that would change what SQL means, such as `DateStyle`, accepts only the value that is implemented.
 
 use std::time::Duration;
 
 use tidemark_base::{LoggedDuration, Scope, Settings};
-use tidemark_value::ChangedSettings;
+use tidemark_value::{ChangedSettings, Zone};
 
 use crate::error::{SqlError, fail, sqlstate};
 
@@ -135,8 +135,11 @@ pub const AT: &str = "tidemark.at";
 /// The latest [edition](crate::DUMP_EDITION) of the dump that the client can save in full.
 pub const KNOWN_DUMP_EDITION: &str = "tidemark.known_dump_edition";
 
-/// Among a session's changed settings: a zone other than UTC that its driver has sent at login. SET cannot name it.
-pub const LOGIN_TIME_ZONE: &str = "TimeZone at login";
+pub const TIME_ZONE: &str = "timezone";
+
+/// Among a session's changed settings: its zone again, if that is unlike UTC. SET cannot name it. An earlier release computes in
+/// UTC, and knows by this name that it must refuse whatever depends on the zone.
+pub const ZONE_UNLIKE_UTC: &str = "TimeZone at login";
 
 /// Likewise: the scope of its role or its cluster, if it has chosen another.
 pub const ASSIGNED_SCOPE: &str = "Scope as assigned";
@@ -145,20 +148,6 @@ const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read c
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);
 const LOCALE: Kind = Kind::OneOf(&["C", "POSIX", "C.UTF-8"]);
-const UTC: Kind = Kind::OneOf(&[
-    "UTC",
-    "Etc/UTC",
-    "GMT",
-    "Etc/GMT",
-    "Z",
-    "Zulu",
-    "UCT",
-    "Universal",
-    "0",
-    "+00:00",
-    "-00:00",
-    "00:00",
-]);
 
 pub const KNOWN: &[Known] = &[
     reported("application_name", Kind::Free("")),
@@ -250,7 +239,7 @@ pub const KNOWN: &[Known] = &[
     quiet(WITHOUT_SITES, Kind::Free("")),
     quiet(WRITE_OWNERS, Kind::Free("")),
     quiet(WRITE_TIME, Kind::Free("")),
-    reported("TimeZone", UTC),
+    reported("TimeZone", Kind::Field("UTC")),
     quiet("transaction_deferrable", Kind::Free("off")),
     quiet("transaction_isolation", ISOLATION),
     quiet("transaction_read_only", Kind::Session),
@@ -360,10 +349,10 @@ pub fn show_duration(duration: Duration) -> String {
     unit.map_or_else(|| "0".into(), |(unit, size)| format!("{}{unit}", milliseconds / size))
 }
 
-/// For what depends on the time zone, in a session with a [`LOGIN_TIME_ZONE`].
-pub fn needs_utc(zone: &str) -> SqlError {
-    let hint = "Write an offset or AT TIME ZONE. Or SET TIME ZONE 'UTC', if local times are to be those of UTC.";
-    SqlError::unsupported(format_args!("a local time in the time zone \"{zone}\", which was given at login,"), hint)
+/// The zone of a session with these `settings`.
+#[inline]
+pub fn time_zone(settings: Option<&ChangedSettings>) -> Result<Zone, SqlError> {
+    changed(settings, TIME_ZONE).or_else(|| changed(settings, ZONE_UNLIKE_UTC)).map_or(Ok(Zone::UTC), Zone::of_setting)
 }
 
 pub fn unrecognized(name: &str) -> SqlError {

@@ -131,8 +131,9 @@ fn a_misspelt_table_is_named_by_status_and_a_time_zone_is_not_ignored() {
         |shown| shown.contains("table stok") && !shown.contains("table notes"),
     );
     let mut login: postgres::Config = cluster.dsn("A").parse().unwrap();
-    let refusal = login.options("-c timezone=Asia/Singapore").connect(postgres::NoTls).map(drop).unwrap_err();
-    assert_eq!(refusal.code().unwrap().code(), "0A000");
+    let mut client = login.options("-c timezone=Asia/Singapore").connect(postgres::NoTls).unwrap();
+    let shown: String = client.query_one("SELECT timestamptz '2027-03-01 00:00Z'::text", &[]).unwrap().get(0);
+    assert_eq!(shown, "2027-03-01 08:00:00+08");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::time::DAY;
 use crate::value::{check_size, unpadded};
 use crate::work::{self, Rate};
-use crate::{Interval, Numeric, Result, SqlError, Type, Value, array, json, sqlstate, wire};
+use crate::{Interval, Numeric, Result, SqlError, Type, Value, Zone, array, json, sqlstate, wire};
 
 /// Each context allows the casts of those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -157,12 +157,14 @@ fn time_pathway(from: Type, to: Type) -> Pathway {
     use Type::{Date, Time, Timestamp, Timestamptz};
 
     let (context, convert): (CastContext, Convert) = match (from, to) {
-        (Date | Timestamp, Timestamptz) => (Implicit, |value, _| value.timestamp().map(Value::Timestamp)),
+        (Date | Timestamp, Timestamptz) => {
+            (Implicit, |value, _| value.timestamp()?.moment(&Zone::in_force()).map(Value::Timestamp))
+        }
         (Date, Timestamp) => (Implicit, |value, _| value.timestamp().map(Value::WallTime)),
-        (Timestamptz, Timestamp) => (Assignment, |value, _| value.timestamp().map(Value::WallTime)),
-        (Timestamp | Timestamptz, Date) => (Assignment, |value, _| Ok(Value::Date(value.timestamp()?.midnight()))),
+        (Timestamptz, Timestamp) => (Assignment, |value, _| wall_time(value).map(Value::WallTime)),
+        (Timestamp | Timestamptz, Date) => (Assignment, |value, _| Ok(Value::Date(wall_time(value)?.midnight()))),
         (Timestamp | Timestamptz, Time) => (Assignment, |value, _| {
-            let moment = value.timestamp()?;
+            let moment = wall_time(value)?;
             Ok(if moment.is_finite() { Value::Time(moment.time_of_day()) } else { Value::Null })
         }),
         (Time, Type::Interval) => {
@@ -172,6 +174,11 @@ fn time_pathway(from: Type, to: Type) -> Pathway {
         _ => return None,
     };
     Some((context, Some(convert)))
+}
+
+/// A `timestamptz` as the clocks of the zone in force show it. A date or a plain timestamp stays as it is.
+pub(crate) fn wall_time(value: &Value) -> Result<crate::Timestamp> {
+    if let Value::Timestamp(moment) = value { moment.local() } else { value.timestamp() }
 }
 
 fn oid_pathway(from: Type, to: Type) -> Pathway {

@@ -1,6 +1,6 @@
 //! SQL values: their types, operators, functions and encodings.
 //!
-//! Whatever is accepted here means what it means in PostgreSQL 15 with collation "C" and time zone UTC, down to the
+//! Whatever is accepted here means what it means in PostgreSQL 15 with collation "C", down to the
 //! messages and SQLSTATEs. Whatever PostgreSQL has and this crate lacks is refused, never approximated.
 //!
 //! Names and types are resolved once, when a statement is compiled: [`resolve_operator`], [`resolve_function`],
@@ -53,7 +53,7 @@ pub use resolve::{
     parameter_names, resolve_function, resolve_operator,
 };
 pub use sqlstate::SqlState;
-pub use time::{Interval, Timestamp};
+pub use time::{Interval, Timestamp, Zone};
 pub use types::{Element, Type};
 pub use user_type::{Definition, Form, Label, UserType};
 pub use value::{Reference, Sharing, Text, VALUE_BYTES_MAX, Value};

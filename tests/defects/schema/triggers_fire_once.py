@@ -35,17 +35,21 @@ def code(connection, text):
     return str(attempt(connection, text))[:5]
 
 
-def check_rights(a):
+def check_rights(a, site):
     sql(a, "CREATE ROLE clerk LOGIN PASSWORD 'a long enough password'; GRANT INSERT ON boxes TO clerk")
-    insert = "BEGIN; SET LOCAL ROLE clerk; INSERT INTO boxes VALUES ('A', 9, 0)"
-    expect("a write that the role may not make", code(a, insert), "42501")
-    sql(a, "ROLLBACK; CREATE TABLE ships (port text PRIMARY KEY); INSERT INTO ships VALUES ('A')")
-    sql(a, "CREATE TABLE calls (port text PRIMARY KEY REFERENCES ships ON DELETE CASCADE); INSERT INTO calls VALUES ('A')")
-    sql(a, "CREATE TRIGGER note AFTER DELETE ON calls FOR EACH ROW EXECUTE FUNCTION note(); GRANT ALL ON ships TO clerk")
-    expect("after a cascade", code(a, "BEGIN; SET LOCAL ROLE clerk; DELETE FROM ships WHERE port = 'A'"), "42501")
-    sql(a, "ROLLBACK; ALTER FUNCTION note SECURITY DEFINER")
-    expect("as its definer", attempt(a, f"{insert}; RESET ROLE; SELECT count(*) FROM log WHERE port = 'A'"), [(6,)])
-    sql(a, "ROLLBACK")
+    sql(a, "CREATE TABLE ships (port text, id int, PRIMARY KEY (port, id)); GRANT ALL ON ships TO clerk")
+    sql(
+        a,
+        "CREATE TABLE calls (port text, id int, PRIMARY KEY (port, id), FOREIGN KEY (port, id) REFERENCES ships ON DELETE CASCADE)",
+    )
+    sql(a, "INSERT INTO ships VALUES ('A', 1); INSERT INTO calls VALUES ('A', 1)")
+    sql(a, "CREATE TRIGGER note AFTER DELETE ON calls FOR EACH ROW EXECUTE FUNCTION note()")
+    clerk = connect(site, user="clerk", password="a long enough password")
+    writes = "INSERT INTO boxes VALUES ('A', 9, 0)", "DELETE FROM ships WHERE port = 'A'"
+    expect("writes that the role may not make", [code(clerk, write) for write in writes], ["42501", "42501"])
+    sql(a, "ALTER FUNCTION note SECURITY DEFINER")
+    expect("as their definer", [code(clerk, write) for write in writes], ["1", "1"])
+    expect("their history", sql(a, "SELECT count(*) FROM log WHERE port = 'A'"), [(7,)])
 
 
 with cluster(TWO) as (folder, sites):
@@ -54,13 +58,14 @@ with cluster(TWO) as (folder, sites):
     sql(a, "UPDATE boxes SET n = n + 1 WHERE (port, id) = ('A', 2); DELETE FROM boxes WHERE (port, id) = ('A', 3)")
     expect("writer", attempt(a, STATE), WANTED)
     expect("copy", becomes(lambda: attempt(b, STATE) == WANTED, 20), True)
-    sql(a, "CREATE TABLE moves (port text PRIMARY KEY)")
+    sql(a, "CREATE TABLE moves (port text, id int DEFAULT 1, PRIMARY KEY (port, id))")
     sql(a, "CREATE FUNCTION far() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.port := 'B'; RETURN NEW; END $$")
     sql(a, "CREATE TRIGGER far BEFORE INSERT ON moves FOR EACH ROW EXECUTE FUNCTION far()")
     expect("another port's row", code(a, "INSERT INTO moves VALUES ('A')"), code(a, "INSERT INTO log (port) VALUES ('B')"))
+    sql(a, "DROP TABLE moves")
     must(folder, "backup", f"{folder}/saved")
     subprocess.run(["pg_dump", "--no-owner", "-f", f"{folder}/dump.sql", sites["B"]["dsn"]], check=True)
-    check_rights(a)
+    check_rights(a, sites["A"])
     for command, source, *options in ("restore", "saved"), ("import", "dump.sql", "--home", "A"):
         with cluster(TWO) as (new_folder, new_sites):
             must(new_folder, command, f"{folder}/{source}", *options)

@@ -14,7 +14,7 @@ use crate::script::{Action, Bound, Effect, Position, Request, Statement, Value};
 pub const SCHEMA: &str = include_str!("schema.sql");
 
 /// What `--skip` can name, beside the kinds of statement.
-const FEATURES: [&str; 12] = [
+const FEATURES: [&str; 13] = [
     "ddl",
     "portal",
     "row-limit-on-writes",
@@ -27,6 +27,7 @@ const FEATURES: [&str; 12] = [
     "savepoint",
     "cursor",
     "migration",
+    "time-zone",
 ];
 
 /// These mean the rows, the locks or the counters of the client's own site.
@@ -215,6 +216,14 @@ impl Workload<'_> {
         }
         if self.dice.chance(0.03) {
             statements.insert(0, set("max_lag", self.dice.pick(&["0", "100ms"]).unwrap_or_default()));
+        }
+        if self.uses("time-zone", 0.05) {
+            // Every node has plans for this text, from sessions in other zones.
+            let zone = self.dice.pick(&["UTC", "Asia/Kolkata", "Europe/Amsterdam"]).unwrap_or_default();
+            let shown =
+                "SELECT at, at::text FROM (SELECT timestamptz '2024-03-30 12:00' + interval '1 day') later (at)";
+            let texts = [format!("SELECT set_config('TimeZone', '{zone}', true)"), shown.into()];
+            statements.splice(..0, texts.map(|text| Statement { kind: "time-zone", ..Statement::plain(text) }));
         }
         let last = statements.len() - 1;
         if self.uses("after", 0.04) {

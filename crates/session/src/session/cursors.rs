@@ -72,7 +72,7 @@ impl<H: Host> Session<H> {
             self.block.reserve(CALL_OVERHEAD_BYTES + told.map_or(0, <[Column]>::len))?;
         }
         if in_parts && columns.is_some() {
-            return self.replies.keep_motion(cursor, motion, self.settings.has_iso_intervals).map(Some);
+            return self.replies.keep_motion(cursor, motion, self.settings.text_style.clone()).map(Some);
         }
         self.answer_motion(cursor, motion, Some(formats)).await.map(|()| None)
     }
@@ -114,12 +114,12 @@ impl<H: Host> Session<H> {
     }
 
     async fn answer_motion(&mut self, cursor: Declared, motion: &Motion, formats: Option<&Formats>) -> Result<()> {
-        let has_iso_intervals = self.settings.has_iso_intervals;
+        let text_style = self.settings.text_style.clone();
         if self.replies.has_gaps() {
-            self.replies.leave_gap_for_motion(cursor, motion.clone(), formats.cloned(), has_iso_intervals);
+            self.replies.leave_gap_for_motion(cursor, motion.clone(), formats.cloned(), text_style);
             return Ok(());
         }
-        self.replies.write_motion(&cursor, motion, formats, has_iso_intervals, &mut self.runner.host).await
+        self.replies.write_motion(&cursor, motion, formats, &text_style, &mut self.runner.host).await
     }
 
     /// In PostgreSQL a portal is a cursor too.

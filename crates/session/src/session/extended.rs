@@ -102,9 +102,6 @@ impl<H: Host> Session<H> {
         }
         let sent_as = formats(&bind.parameter_format_codes, supplied, "parameter")?;
         let sent = SentParameters { prepared: prepared.clone(), formats: sent_as, data: bind.parameters };
-        if let Some(zone) = self.settings.login_time_zone().filter(|_| sent.borrow().has_local_time()) {
-            return Err(tidemark_sql::setting::needs_utc(zone));
-        }
         let inferred = if let Kind::Query(it, _) = &prepared.kind { it.declared.is_some().then_some(it) } else { None };
         let digest = self.digest_of(&prepared, &sent.borrow());
         let values = match self.read_parameters(&sent).await {
@@ -181,7 +178,7 @@ impl<H: Host> Session<H> {
     }
 
     pub(super) async fn read_parameters(&mut self, sent: &SentParameters) -> Result<Vec<Value>> {
-        match sent.borrow().read_briefly()? {
+        match self.settings.text_style.zone.apply(|| sent.borrow().read_briefly())? {
             Some(values) => Ok(values),
             None => Box::pin(self.read_in_background(sent.clone())).await,
         }
@@ -189,8 +186,8 @@ impl<H: Host> Session<H> {
 
     async fn read_in_background(&mut self, sent: SentParameters) -> Result<Vec<Value>> {
         let limit = TimeLimit { began: self.host().now(), timeout: self.settings.statement_timeout };
-        let memory = self.memory.reserve();
-        let read = move |_, _, budget: Budget| sent.read_at_length(memory, budget.interrupted);
+        let (memory, zone) = (self.memory.reserve(), self.settings.text_style.zone.clone());
+        let read = move |_, _, budget: Budget| zone.apply(|| sent.read_at_length(memory, budget.interrupted));
         self.runner.run_in_background(self.workload, limit, read).await?
     }
 

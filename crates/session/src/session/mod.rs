@@ -24,7 +24,7 @@ use tidemark_core::{Sender, Wait};
 use tidemark_executor::{Call, Identity, Input, Nesting, Program, catch_panic};
 use tidemark_sql::Description;
 use tidemark_sql::SetCounters;
-use tidemark_sql::setting::LOGIN_TIME_ZONE;
+use tidemark_sql::setting::TIME_ZONE;
 use tidemark_value::{ChangedSettings, Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
@@ -394,12 +394,12 @@ impl<H: Host> Session<H> {
             statements: self.statements.savepoint(),
             cursors_closed: self.cursors.provisional_closes(),
         };
-        let Settings { notice_level, has_iso_intervals, .. } = *self.settings;
+        let (notice_level, text_style) = (self.settings.notice_level, self.settings.text_style.clone());
         self.replies.leave_gap(AnswerGap {
             style,
             is_utility,
             notice_level,
-            has_iso_intervals,
+            text_style,
             checkpoint,
             confirms_commit: false,
         });
@@ -432,7 +432,7 @@ impl<H: Host> Session<H> {
             self.note_change(Change::Setting, None);
             match name.as_str() {
                 "search_path" => self.note_change(Change::Names, None),
-                "intervalstyle" | LOGIN_TIME_ZONE => self.note_change(Change::Format, None),
+                "intervalstyle" | TIME_ZONE => self.note_change(Change::Format, None),
                 _ => {}
             }
         }

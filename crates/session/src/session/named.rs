@@ -39,9 +39,6 @@ impl<H: Host> Session<H> {
         }
         let data = arguments.iter().map(|argument| argument.clone().map(Bytes::from)).collect();
         let sent = SentParameters { prepared: prepared.clone(), formats: Formats::Text, data };
-        if let Some(zone) = self.settings.login_time_zone().filter(|_| sent.borrow().has_local_time()) {
-            return Err(tidemark_sql::setting::needs_utc(zone));
-        }
         let values = self.read_parameters(&sent).await?;
         self.block.reserve(values.iter().map(|value| value.footprint()).sum())?;
         let (call, sent) =

@@ -60,12 +60,11 @@ impl<H: Host> Session<H> {
         let sent = Parameters { oids: &prepared.oids, formats: &sent_as, data: &bind.parameters };
         if sent.data.len() != sent.oids.len()
             || *prepared.types.lock() == TypesState::Outdated
-            || self.settings.login_time_zone().is_some() && sent.has_local_time()
             || self.block.check_accepts(prepared.command()).is_err()
         {
             return Ok(false);
         }
-        let Ok(Some(values)) = sent.read_briefly() else { return Ok(false) };
+        let Ok(Some(values)) = self.settings.text_style.zone.apply(|| sent.read_briefly()) else { return Ok(false) };
         let bytes = 2 * MESSAGE_OVERHEAD_BYTES + values.iter().map(Value::footprint).sum::<usize>();
         if self.block.reserve(bytes).is_err() {
             return Ok(false);

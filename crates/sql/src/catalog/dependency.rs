@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{Access, CatalogKeys, CatalogMark, Position, Row};
+use tidemark_value::Zone;
 
 use crate::error::Result;
 use crate::indexing;
@@ -20,6 +21,8 @@ pub enum Dependency {
     UnbuiltIndex { progress_key: Bytes },
     /// The setting by which it resolved names without a schema.
     SearchPath(Option<String>),
+    /// The zone in which it read a literal or folded a constant.
+    TimeZone(String),
 }
 
 /// All those of one plan. Their entries are compared only when the catalog may have changed.
@@ -90,6 +93,7 @@ impl Dependency {
                 }
                 Self::UnbuiltIndex { progress_key } => !indexing::looks_built(progress_key, access)?,
                 Self::SearchPath(setting) => super::names::search_path(access) == *setting,
+                Self::TimeZone(name) => Zone::in_force().name() == name,
             };
             if !holds {
                 return Ok(false);
@@ -109,6 +113,7 @@ impl Dependency {
             Self::Entry { key, value, .. } => key.len() + value.as_ref().map_or(0, Bytes::len),
             Self::UnbuiltIndex { progress_key } => progress_key.len(),
             Self::SearchPath(setting) => setting.as_ref().map_or(0, String::len),
+            Self::TimeZone(name) => name.len(),
         }
     }
 }

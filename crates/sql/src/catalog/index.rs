@@ -9,6 +9,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Span, TableId};
+use tidemark_value::Zone;
 use tidemark_value::{SqlError, Type, Value, key};
 
 use super::layout::KEY_BYTES_MAX;
@@ -107,15 +108,29 @@ pub struct RowRule {
     /// What it calls the table.
     #[n(4)]
     pub table_name: Option<String>,
+    /// That of the session which asks for it, unless that is UTC. From format 12 on.
+    #[n(5)]
+    pub time_zone: Option<String>,
 }
 
 impl RowRule {
+    pub fn zone(&self) -> crate::error::Checked<Zone> {
+        self.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::of_setting)
+    }
+
     pub fn new(table: &Table, predicate: &str) -> Self {
         let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
         let column_names = table.columns.iter().map(name).collect();
         let column_types = table.columns.iter().map(|column| column.of).collect();
         let table_name = Some(table.name.clone());
-        Self { predicate: predicate.to_owned(), column_names, column_types, table_name, kept_columns: vec![] }
+        Self {
+            predicate: predicate.to_owned(),
+            column_names,
+            column_types,
+            table_name,
+            kept_columns: vec![],
+            time_zone: None,
+        }
     }
 }
 

@@ -86,8 +86,6 @@ pub struct Catalog<'run> {
     pub decoded_bytes: usize,
     /// See [`crate::setting::RESTORING`].
     pub is_restoring: bool,
-    /// In DDL, the session's [`crate::setting::LOGIN_TIME_ZONE`].
-    pub login_time_zone: Option<String>,
     /// In DDL, the statement's [`tidemark_value::Context::seed`].
     pub statement_seed: u64,
     /// In DDL, the session's.
@@ -135,7 +133,6 @@ impl<'run> Catalog<'run> {
             fixed_search_path: None,
             decoded_bytes: 0,
             is_restoring: false,
-            login_time_zone: None,
             statement_seed: 0,
             scope: Default::default(),
         }

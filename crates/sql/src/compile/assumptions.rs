@@ -1,7 +1,7 @@
-//! Notes which settings a statement's result depends on, among those that have only one implementation.
+//! Notes which settings a statement's result depends on.
 //!
-//! Values are always computed in UTC, and intervals become text in the default style. A session may have other values for both,
-//! which is harmless for most statements. The rest are refused when they are run, since plans are shared between sessions.
+//! Intervals become text only in the default style, so a statement that does that is refused under another. A cursor's rows are
+//! computed when it is declared, so one that goes by the time zone is refused once that has changed.
 
 use tidemark_value::Modifier;
 use tidemark_value::{Timestamp, Type, Value};
@@ -21,9 +21,7 @@ impl Compiler<'_> {
             (Type::Unknown, Some(Value::Text(literal))) => {
                 let is_local = to.has_part(Modifier::None, &|part, _| part == Type::Timestamptz)
                     && (to != Type::Timestamptz || Timestamp::is_local_time(literal));
-                // A default or a check can only have been made in UTC, and PostgreSQL would have read it then.
-                self.unit.assumes.utc |= is_local && !self.refuses_subqueries;
-                self.unit.literals.has_local_time |= is_local;
+                self.unit.assumes.time_zone |= is_local && !self.in_stored_text;
                 self.unit.literals.has_loose_name |=
                     matches!(scalar(to), Type::Regproc | Type::Regprocedure) || to.element() == Some(Type::Regclass);
             }
@@ -35,7 +33,7 @@ impl Compiler<'_> {
     /// For a cast of values that are not known yet.
     pub fn note_conversion(&mut self, from: Type, to: Type) {
         self.note_shown(&[from], to);
-        self.unit.assumes.utc |= (scalar(from) == Type::Timestamptz) != (scalar(to) == Type::Timestamptz);
+        self.unit.assumes.time_zone |= (scalar(from) == Type::Timestamptz) != (scalar(to) == Type::Timestamptz);
     }
 
     pub fn note_call(&mut self, name: &str, arguments: &[Expr], types: &[Type], result: Type) {
@@ -45,7 +43,7 @@ impl Compiler<'_> {
         let is_among = |names: &str| names.split(' ').any(|other| other == name);
         let has_moment = types.contains(&Type::Timestamptz) || result == Type::Timestamptz;
         let is_fixed_span = |argument: &Expr| matches!(argument.as_constant(), Some(Value::Interval(span)) if span.months == 0 && span.days == 0);
-        self.unit.assumes.utc |= match (name, arguments) {
+        self.unit.assumes.time_zone |= match (name, arguments) {
             ("+" | "-", _) if !types.contains(&Type::Interval) || arguments.iter().any(is_fixed_span) => false,
             ("date_part" | "extract", [Expr::Constant(Value::Text(field)), _])
                 if field.eq_ignore_ascii_case("epoch") =>
@@ -63,7 +61,7 @@ impl Compiler<'_> {
         let is_text = matches!(scalar(result), Type::Text | Type::Varchar | Type::Bpchar | Type::Json | Type::Jsonb);
         let shows = |wanted| is_text && types.iter().any(|of| of.has_part(Modifier::None, &|part, _| part == wanted));
         self.unit.assumes.interval_style |= shows(Type::Interval);
-        self.unit.assumes.utc |= shows(Type::Timestamptz);
+        self.unit.assumes.time_zone |= shows(Type::Timestamptz);
     }
 }
 

@@ -312,7 +312,7 @@ impl Compiler<'_> {
             }
             of => (of, of),
         };
-        self.unit.assumes.utc |= of == Type::Timestamptz;
+        self.unit.assumes.time_zone |= of == Type::Timestamptz;
         if arguments.len() == 2 {
             arguments.push(Typed::constant(1, Type::Int4));
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use tidemark_value::Zone;
 
 use tidemark_base::Access;
 use tidemark_value::{Cast, Type, Volatility};
@@ -103,7 +104,12 @@ fn pure_routine(mut function: Function, path: Option<&str>, access: &mut dyn Acc
     let routine = compile_function(&function, Default::default(), access, &mut Vec::new())?;
     let unit = &routine.unit;
     let reads_more = !unit.requirements.is_empty() || !unit.callees.is_empty() || unit.reads_feed_or_draw;
-    if reads_more || unit.has_volatile_call || unit.reads_local_state() || unit.has_failing_step {
+    if reads_more
+        || unit.has_volatile_call
+        || unit.reads_local_state()
+        || unit.has_failing_step
+        || unit.assumes.time_zone
+    {
         let what = format!(
             "storing what {} gives, which uses more than its arguments and immutable built-ins,",
             function.name
@@ -119,7 +125,7 @@ pub fn formulas_of<'index>(table: &Table, index: &'index Index, access: &mut dyn
     if let Some(formulas) = index.formulas() {
         return Ok(formulas);
     }
-    let examined = Error::apart(examine_form(table, form, Some(IndexForm::SEARCH_PATH), access))?;
+    let examined = Error::apart(Zone::UTC.apply(|| examine_form(table, form, Some(IndexForm::SEARCH_PATH), access)))?;
     let is_replaced = || fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, "a function of the index has been replaced");
     let formulas = match examined.and_then(|it| (it.functions == form.functions).then_some(it).ok_or_else(is_replaced))
     {

@@ -62,7 +62,9 @@ mod window;
 mod with;
 mod write;
 
+use crate::catalog::Dependency;
 use std::collections::{BTreeMap, BTreeSet};
+use tidemark_value::Zone;
 
 use tidemark_base::{Access, TableId};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
@@ -75,6 +77,7 @@ pub use routine::{compile_function, failing_routine};
 pub use row_value::shape_of;
 use scope::Scope;
 pub use step::Late;
+pub use stored::meaning_as_written;
 pub use stored::{
     Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, is_of_identity, literals_of_argument,
     literals_of_table, literals_of_view, meaning, sequences_behind_default, sequences_in_default,
@@ -168,6 +171,12 @@ struct Compiler<'run> {
     memos: Option<Vec<Slot>>,
     /// In a `CHECK` or a `DEFAULT`.
     refuses_subqueries: bool,
+    /// In one of those, or in a view. Its literals were read when it was made, so the session's zone has no bearing on them.
+    in_stored_text: bool,
+    /// The zone for those literals. A text is stored in words that mean in UTC what they meant to its author.
+    authors_zone: Zone,
+    /// [`Zone::uses`] at the start. If there are more at the end, the plan is right only in this zone.
+    zone_uses: u64,
     in_argument_default: bool,
     in_identity_default: bool,
     is_copying: bool,
@@ -249,7 +258,7 @@ pub fn compile_statement<'run>(
             match data {
                 tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => {
                     let is_moment = |&(_, of): &(Slot, Type)| of.element().unwrap_or(of) == Type::Timestamptz;
-                    compiler.unit.assumes.utc |= compiler.parameters.iter().any(is_moment);
+                    compiler.unit.assumes.time_zone |= compiler.parameters.iter().any(is_moment);
                     copied_columns.clone_from(&insert.columns);
                     if copied_columns.is_empty() {
                         let table = compiler.catalog.existing_table(&insert.target.table)?;
@@ -335,6 +344,9 @@ impl<'run> Compiler<'run> {
             uses: Uses::default(),
             memos: None,
             refuses_subqueries: false,
+            in_stored_text: false,
+            authors_zone: Zone::UTC,
+            zone_uses: Zone::uses(),
             in_argument_default: false,
             in_identity_default: false,
             is_copying: false,
@@ -361,8 +373,16 @@ impl<'run> Compiler<'run> {
         self.unit.requirements.push(Requirement::new(privilege, "table", &table.name, &table.grants));
     }
 
+    /// Comes last, before the dependencies are taken.
+    fn note_zone(&mut self) {
+        if Zone::uses() > self.zone_uses {
+            self.catalog.dependencies.insert(Dependency::TimeZone(Zone::in_force().name().to_owned()));
+        }
+    }
+
     fn finish(mut self, source: &str) -> Unit {
         self.unit.has_volatile_call = self.volatile_calls > 0;
+        self.note_zone();
         self.unit.requirements.sort_unstable();
         self.unit.requirements.dedup();
         self.unit.bytes += self.unit.requirements.iter().map(Requirement::bytes).sum::<usize>();
@@ -487,9 +507,13 @@ impl<'run> Compiler<'run> {
                     literal = self.fixed_relation(text)?.map_or(literal, Value::text);
                 }
                 let access = &mut *self.catalog.access;
-                let value = work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?;
+                let mut read = || work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds));
+                let value = if self.in_stored_text { self.authors_zone.apply(read) } else { read() }?;
                 if let (Some(text), Value::Label(label)) = (literal.as_str(), &value) {
                     self.rebind_string(text, Binding::Label(label.rank));
+                }
+                if to.element().unwrap_or(to) == Type::Timestamptz {
+                    self.bind_moment(&literal, &value);
                 }
                 // Its text has been counted, but an array is many times as large, and jsonb can be hundreds of times.
                 self.count_nodes(value.footprint().saturating_sub(literal.footprint()) / NODE_BYTES)?;

@@ -46,6 +46,7 @@ pub fn compile_attached<'run>(
     } else {
         compiler.function(function)
     };
+    compiler.note_zone();
     dependencies.extend(std::mem::take(&mut compiler.catalog.dependencies));
     dependencies.sort_unstable();
     dependencies.dedup();

@@ -143,7 +143,7 @@ impl Compiler<'_> {
         let scopes = replace(&mut self.scopes, vec![Scope::new(relations, clause)]);
         let refused = replace(&mut self.refuses_subqueries, true);
         let (variables, parameters) = (take(&mut self.variables), take(&mut self.parameters));
-        let compiled = compile(self);
+        let compiled = self.as_stored(compile);
         (self.scopes, self.refuses_subqueries, self.variables, self.parameters) =
             (scopes, refused, variables, parameters);
         compiled

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::Access;
-use tidemark_value::{Modifier, Type};
+use tidemark_value::{CastContext, Modifier, Type, Value, Zone};
 
 use super::Compiler;
 use super::outside::Outside;
@@ -30,6 +30,8 @@ pub enum Binding {
     Place(usize),
     /// A string, or a name that becomes a key in JSON.
     Text(String),
+    /// A string that has been read as a `timestamptz`, or as an array of those.
+    Moment(Value),
     /// A cast that was not written. A quoted literal is cast from `Unknown`.
     Conversion(Type, Type),
     /// The type of a column of a view's result, or of `USING`.
@@ -53,6 +55,8 @@ pub enum Setting {
     Value,
     /// As a default of this user's type, as which a bare literal is read.
     ValueOf(Type),
+    /// As a default that is being given to something of this type.
+    NewValue(Type),
     /// As a condition on a row of this table.
     Row(Arc<Table>),
     /// As the `WHEN` of a trigger on this table.
@@ -76,7 +80,18 @@ pub struct Meaning {
 
 /// What `source` would mean in this `setting`, under this search path.
 pub fn meaning(source: &str, setting: &Setting, search_path: Option<&str>, access: &mut dyn Access) -> Result<Meaning> {
-    let mut compiler = Compiler { bindings: Some(vec![]), ..Compiler::new(access) };
+    meaning_as_written(source, setting, search_path, Zone::UTC, access)
+}
+
+/// The same for a text that has yet to be stored, and whose local times are those of the `authors_zone`.
+pub fn meaning_as_written(
+    source: &str,
+    setting: &Setting,
+    search_path: Option<&str>,
+    authors_zone: Zone,
+    access: &mut dyn Access,
+) -> Result<Meaning> {
+    let mut compiler = Compiler { bindings: Some(vec![]), authors_zone, ..Compiler::new(access) };
     let error = Error::apart(compiler.stored_text(source, setting, search_path.map(str::to_owned)))?.err();
     Ok(Meaning { bindings: compiler.bindings.unwrap_or_default(), error })
 }
@@ -183,6 +198,21 @@ impl Compiler<'_> {
         self.rebind_string(text, Binding::Relation(serial));
     }
 
+    pub fn bind_moment(&mut self, literal: &Value, moment: &Value) {
+        let Some(text) = literal.as_str() else { return };
+        self.rebind_string(text, Binding::Moment(moment.clone()));
+        // The same words may stand in several places, so this tells which of them it was.
+        self.bind(|| Binding::Moment(moment.clone()));
+    }
+
+    /// Compiles a text from the catalog.
+    pub fn as_stored<T>(&mut self, compile: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.in_stored_text, true);
+        let compiled = compile(self);
+        self.in_stored_text = outer;
+        compiled
+    }
+
     pub fn rebind_string(&mut self, text: &str, meant: Binding) {
         let is_it = |binding: &&mut Binding| matches!(binding, Binding::Text(other) if other == text);
         if let Some(binding) = self.bindings.iter_mut().flatten().rev().find(is_it) {
@@ -219,7 +249,7 @@ impl Compiler<'_> {
                 let slot = self.allocate(1);
                 return self.under_search_path(search_path, |it| it.domain_condition(source, slot, *of).map(drop));
             }
-            Setting::Value | Setting::ValueOf(_) => vec![],
+            Setting::Value | Setting::ValueOf(_) | Setting::NewValue(_) => vec![],
             Setting::Row(table) => vec![self.table_relation(table, None)?],
         };
         super::spend_on_parsing(source, self.catalog.access)?;
@@ -228,7 +258,13 @@ impl Compiler<'_> {
         self.isolated(relations, clause, |compiler| {
             compiler.under_search_path(search_path, |compiler| {
                 let typed = compiler.expr(&written)?;
-                if let Setting::ValueOf(of) = setting { compiler.settle(typed, Some(*of)).map(drop) } else { Ok(()) }
+                match *setting {
+                    Setting::ValueOf(of) => compiler.settle(typed, Some(of)).map(drop),
+                    Setting::NewValue(of) if of.element().unwrap_or(of) == Type::Timestamptz => {
+                        compiler.cast(typed, of, CastContext::Assignment).map(drop)
+                    }
+                    _ => Ok(()),
+                }
             })
         })
     }

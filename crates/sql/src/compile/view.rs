@@ -132,7 +132,7 @@ impl Compiler<'_> {
         let widths = replace(&mut self.view_widths, view.widths.clone());
         let earlier_requirements = self.unit.requirements.len();
         let compiled = self.under_search_path(view.search_path.clone(), |compiler| {
-            compiler.deeper(VIEW_LEVELS, |compiler| compiler.query(&query, &[], outside))
+            compiler.deeper(VIEW_LEVELS, |compiler| compiler.as_stored(|it| it.query(&query, &[], outside)))
         });
         (self.scopes, self.variables, self.parameters) = outer;
         if compiled.as_ref().is_ok_and(|(select, _)| super::planner::may_hide_by_other_rows(select)) {

@@ -105,10 +105,8 @@ impl Compiler<'_> {
     fn rule(&mut self, table: &Table, rule: &RowRule, row: Option<usize>) -> Result<(Expr, usize)> {
         let relation = self.table_relation(&Arc::new(as_known_to(rule, table)), None)?;
         let relation = Relation { first: row.unwrap_or(relation.first), ..relation };
-        Ok((
-            self.check(&relation, &Check { name: String::new(), source: rule.predicate.clone(), is_not_valid: false })?,
-            relation.first,
-        ))
+        let check = Check { name: String::new(), source: rule.predicate.clone(), is_not_valid: false };
+        Ok((rule.zone()?.apply(|| self.check(&relation, &check))?, relation.first))
     }
 
     pub fn insert(&mut self, written: &tree::Insert) -> Result<(Write, Vec<Column>)> {

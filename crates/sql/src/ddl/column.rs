@@ -44,7 +44,8 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     add_column(&mut table, written, catalog)?;
     table.stored.push(added);
     if let Some(source) = table.columns[added].default.as_ref().filter(|_| written.generator.is_none()) {
-        table.columns[added].default = Some(texts::pin_to_table(source, &Setting::Value, &table, catalog)?);
+        table.columns[added].default =
+            Some(texts::pin_to_table(source, &Setting::NewValue(table.columns[added].of), &table, catalog)?);
     }
     if let Some(source) = &written.generation {
         generated::define(&mut table, &[(added, source)], catalog)?;
@@ -55,7 +56,7 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
         // Each row gets a value of its own.
         return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
     };
-    unit.assumes.check(statement.context.session.settings.as_deref())?;
+    unit.assumes.check(statement.context.session.settings.as_deref(), catalog.access)?;
     let absent = match Error::apart(evaluate(&[default], unit.frame_slots, statement.context, catalog.access))? {
         // Its domain refuses the default, which matters only if there is a row.
         Err(error) if error.code.as_str().starts_with("23") => {
@@ -170,8 +171,9 @@ pub fn change(
         ColumnChange::SetDefault(default) => {
             let has_domain = matches!(table.columns[at].modifier, Modifier::Domain(_));
             let source = default.as_ref().filter(|source| has_domain || !is_null(source));
-            table.columns[at].default =
-                source.map(|it| texts::pin_to_table(it, &Setting::Value, &table, catalog)).transpose()?;
+            table.columns[at].default = source
+                .map(|it| texts::pin_to_table(it, &Setting::NewValue(table.columns[at].of), &table, catalog))
+                .transpose()?;
         }
         ColumnChange::SetNotNull if not_null => {}
         ColumnChange::SetNotNull => {

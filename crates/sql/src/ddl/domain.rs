@@ -1,11 +1,12 @@
 //! The defaults and the constraints of domains. A new constraint is proved for each column of the domain, as one of its table's is.
 
+use crate::catalog::search_path;
 use tidemark_value::Modifier;
 
 use super::proof::{self, Rule};
 use super::user_type::{is_not, part_type};
 use super::{Statement, excuse, made_up_name, texts};
-use crate::catalog::{Catalog, Check, Domain, StoredType, TypeKind, own_name, quoted, search_path, uses_type};
+use crate::catalog::{Catalog, Check, Domain, StoredType, TypeKind, own_name, quoted, uses_type};
 use crate::compile::{Setting, check_domain};
 use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::Renaming;
@@ -40,7 +41,9 @@ pub fn change(mut stored: StoredType, change: &TypeChange, statement: &mut State
     let mut to_prove = None;
     match change {
         TypeChange::SetDefault(source) => {
-            let pin = |source: &String| texts::pin(source, &Setting::Value, path.as_deref(), None, catalog);
+            let pin = |source: &String| {
+                texts::pin_from(source, &Setting::NewValue(domain.of), path.as_deref(), None, catalog)
+            };
             domain.default = source.as_ref().filter(|it| !super::table::is_null(it)).map(pin).transpose()?;
         }
         TypeChange::SetNotNull(not_null) => {
@@ -53,7 +56,7 @@ pub fn change(mut stored: StoredType, change: &TypeChange, statement: &mut State
             let made_up = names.find(|name| place_of(&domain, name).is_err()).unwrap_or_default();
             let name = if check.name.is_empty() { made_up } else { check.name.clone() };
             require_new(&domain, &name)?;
-            let source = texts::pin(&check.source, &Setting::Domain(domain.of), path.as_deref(), None, catalog)?;
+            let source = texts::pin_from(&check.source, &Setting::Domain(domain.of), path.as_deref(), None, catalog)?;
             to_prove = (!check.is_not_valid).then(|| (source.clone(), sqlstate::CHECK_VIOLATION));
             domain.checks.push(Check { name, source, is_not_valid: check.is_not_valid });
         }

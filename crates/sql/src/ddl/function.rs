@@ -10,7 +10,7 @@ use tidemark_base::Format;
 use tidemark_value::{Type, is_aggregate, is_function};
 
 use super::texts::{self, Holder, Watch};
-use crate::catalog::{Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, search_path};
+use crate::catalog::{Argument, Catalog, Function, Grants, Language, Signature, Table, own_name};
 use crate::compile::{Binding, Setting, calls_in_argument_default, compile_function, literals_of_argument};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
@@ -26,9 +26,10 @@ fn define(written: &CreateFunction, catalog: &mut Catalog) -> Result<Function> {
         "sql" => Language::Sql,
         other => return Err(unsupported(format!("language {other:.63}"), "Use plpgsql or sql.").into()),
     };
-    let (mut arguments, path) = (arguments(written, catalog)?, search_path(catalog.access));
-    for source in arguments.iter_mut().filter_map(|argument| argument.default.as_mut()) {
-        *source = texts::pin(source, &Setting::Value, path.as_deref(), None, catalog)?;
+    let mut arguments = arguments(written, catalog)?;
+    for argument in &mut arguments {
+        let pin = |source| texts::pin_written(source, &Setting::NewValue(argument.of), None, catalog);
+        argument.default = argument.default.as_deref().map(pin).transpose()?;
     }
     let is_trigger = written.returns.as_ref().is_some_and(|it| it.name == "trigger" && !it.array);
     if is_trigger && (language == Language::Sql || !arguments.is_empty() || written.returns_set) {

@@ -23,7 +23,7 @@ pub fn define(table: &mut Table, columns: &[(usize, &str)], catalog: &mut Catalo
     for &(at, source) in columns {
         let (reads, literals) = examine_generation(table, source, path.as_deref(), catalog.access)?;
         texts::require_lasting(literals, catalog)?;
-        let source = texts::pin(source, &row, path.as_deref(), Some(IndexForm::SEARCH_PATH), catalog)?;
+        let source = texts::pin_written(source, &row, Some(IndexForm::SEARCH_PATH), catalog)?;
         table.columns[at].generation = Some(Generation { source, reads });
     }
     let mut read = table.generations().flat_map(|(_, it)| &it.reads).map(|&at| &table.columns[at]);

@@ -112,6 +112,9 @@ pub fn alter_function(
     })?;
     let is_procedure =
         catalog.functions(&signature.name)?.iter().any(|it| it.signature() == signature && it.is_procedure);
+    if change.expects_procedure && !is_procedure {
+        return Err(crate::error::fail(sqlstate::WRONG_OBJECT_TYPE, format!("{signature} is not a procedure")).into());
+    }
     note_write_grants(catalog).map(|()| if is_procedure { Tag::AlterProcedure } else { Tag::AlterFunction })
 }
 

@@ -59,7 +59,7 @@ pub fn shape(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) ->
         texts::require_lasting(literals, catalog)?;
         let row = Setting::Row(Arc::new(table.clone()));
         for source in form.texts_mut() {
-            *source = texts::pin(source, &row, path.as_deref(), Some(IndexForm::SEARCH_PATH), catalog)?;
+            *source = texts::pin_written(source, &row, Some(IndexForm::SEARCH_PATH), catalog)?;
         }
         complete(table, form, catalog)?;
         if !form.functions.is_empty() {

@@ -41,7 +41,7 @@ pub use self::index::add as add_index;
 pub use self::ownership::{id_sequence, require_forward};
 use crate::catalog::{Catalog, Table, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
-use crate::setting::{LOGIN_TIME_ZONE, RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
+use crate::setting::{RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
@@ -184,7 +184,6 @@ impl Statement<'_> {
     pub fn catalog<'access>(&self, access: &'access mut dyn Access) -> Catalog<'access> {
         let mut catalog = Catalog::new(access);
         catalog.is_restoring = changed(self.context.session.settings.as_deref(), RESTORING) == Some("on");
-        catalog.login_time_zone = changed(self.context.session.settings.as_deref(), LOGIN_TIME_ZONE).map(Into::into);
         catalog.scope = crate::scope::of_session(self.context.session.settings.as_deref());
         catalog.statement_seed = self.context.seed();
         catalog

@@ -6,6 +6,7 @@
 //! [`Validation`].
 
 use tidemark_base::{Fragment, OwnerId, Stop};
+use tidemark_value::Zone;
 use tidemark_value::{SqlError, Value};
 
 use super::{Statement, texts};
@@ -125,8 +126,14 @@ fn for_older_rows(table: &Table, rule: &Rule, statement: &Statement, catalog: &m
     }
     let mut on_trial = RowRule::new(table, &rule.predicate);
     let compiled = compile_rule(table, &on_trial, catalog.access)?;
-    // The owners go by the default settings.
-    compiled.assumes.check(statement.context.session.settings.as_deref())?;
+    // The owners go by the default settings, but for this one.
+    let zone = Some(Zone::in_force().name().to_owned());
+    on_trial.time_zone = zone.filter(|name| {
+        compiled.assumes.time_zone
+            && name != Zone::UTC.name()
+            && catalog.access.format() >= tidemark_base::Format::TWELVE
+    });
+    compiled.assumes.check(statement.context.session.settings.as_deref(), catalog.access)?;
     let new_columns = compiled.columns.range(table.older_columns..).count();
     if new_columns > 0 {
         // It is the same for every older row, and does not hold. So there must be none.

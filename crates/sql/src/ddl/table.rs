@@ -39,7 +39,8 @@ pub fn create(
     }
     for at in (0..written.columns.len()).filter(|&at| written.columns[at].generator.is_none()) {
         let Some(source) = &table.columns[at].default else { continue };
-        table.columns[at].default = Some(texts::pin_new(source, &Setting::Value, &table, catalog)?);
+        table.columns[at].default =
+            Some(texts::pin_new(source, &Setting::NewValue(table.columns[at].of), &table, catalog)?);
     }
     let generations = written.columns.iter().enumerate().filter_map(|(at, it)| Some((at, it.generation.as_deref()?)));
     generated::define(&mut table, &Vec::from_iter(generations), catalog)?;

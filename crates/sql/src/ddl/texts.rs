@@ -2,19 +2,21 @@
 //!
 //! PostgreSQL binds their names once. We compile them at each use, so two rules stand in for that:
 //!
-//! - A text is [stored](pin) with the schemas written into it, so it depends on no search path, also in a backup.
+//! - A text is [stored](pin_written) with schemas and offsets written into it, so it depends on no search path or time zone, also in a backup.
 //! - DDL [watches](Watch) each text that it may bear on. If one would afterwards [mean](crate::compile::meaning) something else,
 //!   the statement edits it until it means the same again, or drops it for `CASCADE`, or is refused.
 
+use crate::catalog::IndexForm;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
-use crate::catalog::{Catalog, IndexForm, PUBLIC, Signature, Table, full_name, literal, own_name, parse_name, quoted};
-use crate::compile::{Binding, Meaning, Setting, literals_of_table, meaning};
+use tidemark_value::{Element, Type, Zone, wire};
+
+use crate::catalog::{Catalog, PUBLIC, Signature, Table, full_name, literal, own_name, parse_name, quoted};
+use crate::compile::{Binding, Meaning, Setting, literals_of_table, meaning, meaning_as_written};
 use crate::error::{Result, sqlstate, unsupported};
 use crate::plan::Literals;
-use crate::setting::needs_utc;
 use crate::syntax::{NAME_BYTES_MAX, Word, words};
 
 /// Where a text is kept.
@@ -69,6 +71,54 @@ struct Text {
     search_path: Option<String>,
 }
 
+/// A text that this statement gives, in words that will always mean the same under the search path `to`.
+pub fn pin_written(source: &str, setting: &Setting, to: Option<&str>, catalog: &mut Catalog) -> Result<String> {
+    let from = crate::catalog::search_path(catalog.access);
+    pin_from(source, setting, from.as_deref(), to, catalog)
+}
+
+/// The same for a text that is written under another path than the session's.
+pub fn pin_from(
+    source: &str,
+    setting: &Setting,
+    from: Option<&str>,
+    to: Option<&str>,
+    catalog: &mut Catalog,
+) -> Result<String> {
+    pin(&pin_moments(source, setting, from, catalog)?, setting, from, to, catalog)
+}
+
+/// Gives each literal `timestamptz` the offset that it has in the session's zone.
+fn pin_moments(source: &str, setting: &Setting, path: Option<&str>, catalog: &mut Catalog) -> Result<String> {
+    let zone = Zone::in_force();
+    if catalog.is_restoring || !source.contains(['\'', '$']) {
+        return Ok(source.to_owned());
+    }
+    // If it does not compile, the caller has better words for that.
+    let wanted = meaning_as_written(source, setting, path, zone.clone(), catalog.access)?;
+    let moments =
+        wanted.bindings.iter().filter_map(|it| if let Binding::Moment(value) = it { Some(value) } else { None });
+    let moments = BTreeSet::from_iter(moments.map(ToString::to_string));
+    let edit = |(range, word)| {
+        let Word::String(text) = word else { return None };
+        let read = |of| wire::read_text(of, &text).ok();
+        let shown = read(Type::Timestamptz).or_else(|| read(Type::Array(Element::Timestamptz)))?.to_string();
+        moments.contains(&shown).then(|| (range, literal(&shown)))
+    };
+    let edits = Vec::from_iter(words(source)?.into_iter().filter_map(edit));
+    // Here it would mean the same without offsets, but not to a client in another zone that is shown the text.
+    if zone.is_like_utc() {
+        let pinned = edited(source, &edits);
+        let is_alike = edits.is_empty() || meaning(&pinned, setting, path, catalog.access)? == wanted;
+        return Ok(if is_alike { pinned } else { source.to_owned() });
+    }
+    let text = Text { source: source.to_owned(), setting: setting.clone(), search_path: path.map(str::to_owned) };
+    let refusal = || {
+        unsupported("this local time in a stored expression", "Write its offset, as in '2027-01-31 14:30+08'.").into()
+    };
+    text.edited_to_mean(&wanted, &edits, catalog)?.ok_or_else(refusal)
+}
+
 /// `source`, which was written under the search path `from`, in words that mean the same under the search path `to`.
 pub fn pin(
     source: &str,
@@ -84,7 +134,9 @@ pub fn pin(
     let wanted = meaning(&source, setting, from, catalog.access)?;
     match wanted.error {
         // The caller has better words for that.
-        Some(error) if error.code == sqlstate::UNDEFINED_COLUMN && matches!(setting, Setting::Value) => {
+        Some(error)
+            if error.code == sqlstate::UNDEFINED_COLUMN && matches!(setting, Setting::Value | Setting::NewValue(_)) =>
+        {
             return Ok(source);
         }
         Some(error) => return Err(error.into()),
@@ -136,12 +188,15 @@ pub fn pin_to_table(source: &str, setting: &Setting, table: &Table, catalog: &mu
     if catalog.is_restoring {
         return Ok(source.to_owned());
     }
-    pin(source, setting, crate::catalog::search_path(catalog.access).as_deref(), table.search_path.as_deref(), catalog)
+    pin_written(source, setting, table.search_path.as_deref(), catalog)
 }
 
 /// The same in `CREATE TABLE`. One that is given a search path has its texts written under that.
 pub fn pin_new(source: &str, setting: &Setting, table: &Table, catalog: &mut Catalog) -> Result<String> {
-    if table.search_path.is_some() { Ok(source.to_owned()) } else { pin_to_table(source, setting, table, catalog) }
+    match table.search_path.as_deref() {
+        None => pin_to_table(source, setting, table, catalog),
+        path => pin_moments(source, setting, path, catalog),
+    }
 }
 
 /// Has the defaults and checks of `table` mean what they did under its search path, which is to be `to` from now on.
@@ -159,9 +214,6 @@ pub fn pin_table(table: &mut Table, to: Option<String>, catalog: &mut Catalog) -
 
 /// Refuses to store texts with `literals` that would not keep the meaning that they have for this statement.
 pub fn require_lasting(literals: Literals, catalog: &Catalog) -> Result {
-    if let Some(zone) = catalog.login_time_zone.as_deref().filter(|_| literals.has_local_time) {
-        return Err(needs_utc(zone).into());
-    }
     if literals.has_loose_name && !catalog.is_restoring {
         let what = "a literal regproc, regprocedure or array of regclass in a stored expression";
         return Err(unsupported(what, "Cast it from text, and it is looked up at each use.").into());

@@ -7,7 +7,7 @@ use tidemark_value::Type;
 
 use super::{RelationKind, Statement, column, excuse, existing, proof, texts};
 use crate::Tag;
-use crate::catalog::{Catalog, Event, Table, Trigger, search_path};
+use crate::catalog::{Catalog, Event, Table, Trigger};
 use crate::compile::{Setting, check_condition, compile_truncation};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::COLUMNS_MAX;
@@ -137,8 +137,7 @@ fn define(
     check_transitions(&trigger, columns)?;
     if let Some(source) = &trigger.condition {
         let table = Arc::new(table.clone());
-        let path = search_path(catalog.access).filter(|_| !catalog.is_restoring);
-        trigger.condition = Some(texts::pin(source, &Setting::Change(table.clone()), path.as_deref(), None, catalog)?);
+        trigger.condition = Some(texts::pin_written(source, &Setting::Change(table.clone()), None, catalog)?);
         let literals = check_condition(&table, &trigger, catalog.access)?;
         texts::require_lasting(literals, catalog)?;
     }

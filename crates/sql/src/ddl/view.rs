@@ -62,8 +62,7 @@ pub fn compile(
     let grants = old.map(|old| old.grants.clone()).unwrap_or_default();
     let widths = written_widths(written, catalog)?;
     let mut blank = View { name, serial, columns: vec![], source, search_path, uses: vec![], widths, comment, grants };
-    let (setting, path) = (Setting::Query(blank.clone().into()), crate::catalog::search_path(catalog.access));
-    blank.source = texts::pin(&blank.source, &setting, path.as_deref(), None, catalog)?;
+    blank.source = texts::pin_written(&blank.source, &Setting::Query(blank.clone().into()), None, catalog)?;
     let mut view = compile_view(&blank, catalog.access)?;
     for (relation, width) in &mut view.widths {
         *width = blank.widths.iter().find(|(other, _)| other == relation).map_or(*width, |&(_, written)| written);

@@ -45,7 +45,7 @@ use crate::catalog::Dependency;
 use crate::error::{Checked, SqlError, unsupported};
 use crate::role::{Requirement, RoleStatement};
 use crate::sampling::{Guesses, Wear};
-use crate::setting::{LOGIN_TIME_ZONE, changed, needs_utc};
+use crate::setting::{ZONE_UNLIKE_UTC, changed};
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Name;
 use crate::{Description, Tag};
@@ -241,33 +241,42 @@ impl Unit {
 /// The literals that PostgreSQL reads once, when a view, a default or a check is made, and that we could read otherwise later.
 #[derive(Clone, Copy, Default)]
 pub struct Literals {
-    /// A `timestamptz` without an offset.
-    pub has_local_time: bool,
     /// A name of an object that no rename or DROP would notice, as in `'f'::regproc`.
     pub has_loose_name: bool,
 }
 
-/// The settings at whose defaults alone a statement gives the right result.
+/// The settings that a statement's result depends on.
 #[derive(Clone, Copy, Default)]
 pub struct Assumptions {
-    pub utc: bool,
+    /// Any zone will do from format 12 on, but it must not change under a cursor.
+    pub time_zone: bool,
+    /// Only the default is implemented.
     pub interval_style: bool,
 }
 
 impl Assumptions {
     pub fn add(&mut self, other: Self) {
-        self.utc |= other.utc;
+        self.time_zone |= other.time_zone;
         self.interval_style |= other.interval_style;
     }
 
     /// Fails unless they hold for a session with these `settings`.
     #[inline]
-    pub fn check(self, settings: Option<&ChangedSettings>) -> Checked<()> {
+    pub fn check(self, settings: Option<&ChangedSettings>, access: &dyn tidemark_base::Access) -> Checked<()> {
         if self.interval_style && changed(settings, "intervalstyle").is_some() {
             let hint = "Select the interval itself, use to_char, or SET LOCAL IntervalStyle = postgres.";
             return Err(unsupported("an interval as text or JSON in this IntervalStyle", hint));
         }
-        self.utc.then(|| changed(settings, LOGIN_TIME_ZONE)).flatten().map_or(Ok(()), |zone| Err(needs_utc(zone)))
+        // An earlier release may have to run it again.
+        if self.time_zone
+            && let Some(zone) = changed(settings, ZONE_UNLIKE_UTC)
+            && access.format() < tidemark_base::Format::TWELVE
+        {
+            let hint =
+                "Write an offset or AT TIME ZONE, or SET TIME ZONE 'UTC', until `tidemark upgrade` has been run.";
+            return Err(unsupported(format!("a local time in the time zone \"{zone}\" before format 12"), hint));
+        }
+        Ok(())
     }
 }
 

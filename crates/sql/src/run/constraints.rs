@@ -2,13 +2,15 @@
 
 use std::cell::Cell;
 
-use tidemark_value::{SqlError, Value};
+use tidemark_base::Fragment;
+use tidemark_value::{SqlError, Value, Zone};
 
 use super::scan::LARGE_ROW_BYTES;
 use super::{BYTES_PER_EIGHTH, Held, Machine};
 use crate::catalog::{Check, Privilege, Table};
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::Write;
+use crate::setting::{TRUST_EXISTING_ROWS, changed};
 
 /// One row's index entries need no memory reserved for them up to this size.
 const LARGE_ENTRIES_BYTES: usize = 1 << 20;
@@ -43,7 +45,12 @@ impl Machine<'_> {
             return Err(self.violation(write, fail(sqlstate::NOT_NULL_VIOLATION, message).with_column(name)));
         }
         for (check, Check { name, .. }) in write.checks.iter().zip(&table.checks) {
+            let uses = Zone::uses();
             if self.unscoped(|machine| machine.truth(check))? == Some(false) {
+                // A row from a backup has passed it in its writer's zone, which nobody knows now.
+                if Zone::uses() != uses && (self.is_restoring() || self.brings_back_lost_row(write)?) {
+                    continue;
+                }
                 let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
                 return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));
             }
@@ -51,11 +58,19 @@ impl Machine<'_> {
         if table.rules_on_trial.is_empty() { Ok(()) } else { self.try_rules(write) }
     }
 
-    /// Computes those generated columns that are `wanted`.
+    /// Only an administrator can write rows that are withheld.
+    #[cold]
+    fn brings_back_lost_row(&mut self, write: &Write) -> Result<bool> {
+        let fragment = Fragment::of(&self.encode_key(write)?);
+        let is_trusted = changed(self.context.session.settings.as_deref(), TRUST_EXISTING_ROWS) == Some("on");
+        Ok(is_trusted && self.access.placement().withheld(fragment).is_some())
+    }
+
+    /// Computes those generated columns that are `wanted`. Even a function that is wrongly `IMMUTABLE` sees no session's zone.
     #[inline(never)]
     pub fn compute_generated(&mut self, write: &Write, wanted: impl Fn(usize) -> bool) -> Result {
         for (column, expr) in write.generations.iter().filter(|(column, _)| wanted(*column)) {
-            let value = self.value(expr)?;
+            let value = Zone::UTC.apply(|| self.value(expr))?;
             self.set(write.row + column, value);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Works out a row's entry in an index. Writes, building, mending and the scans that stand in for an index all do it here.
 
 use std::cell::Cell;
+use tidemark_value::Zone;
 
 use tidemark_base::{Access, Fragment, OwnerId};
 use tidemark_value::{Context, Timestamp, Value};
@@ -43,6 +44,10 @@ pub fn describe_entry(table: &Table, index: &Index, row: &[Value], access: &mut 
 /// The values of the expressions, if the predicate holds. They are computed apart from any statement and its session.
 #[inline(never)]
 fn computed(table: &Table, index: &Index, row: &[Value], access: &mut dyn Access) -> Result<Option<Values>> {
+    Zone::UTC.apply(|| computed_in_utc(table, index, row, access))
+}
+
+fn computed_in_utc(table: &Table, index: &Index, row: &[Value], access: &mut dyn Access) -> Result<Option<Values>> {
     let formulas = formulas_of(table, index, access)?;
     let (mut context, memory) = (Context::new(Timestamp(0), 0), Cell::new(0));
     let mut machine = Machine::new(&formulas.plan, &mut context, access, &memory);

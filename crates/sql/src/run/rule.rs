@@ -1,6 +1,7 @@
 //! Tries a [`crate::catalog::RowRule`] on an owner's rows: on the older ones a step at a time, and on each that is written meanwhile.
 
 use std::cell::Cell;
+use tidemark_value::Zone;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, OwnerId, Row};
@@ -18,7 +19,8 @@ impl Machine<'_> {
     /// Tries the row in the slots. The rules' expressions follow those of the table's checks.
     pub(super) fn try_rules(&mut self, write: &Write) -> Result {
         for (expr, trial) in write.checks.iter().skip(write.table.checks.len()).zip(&write.table.rules_on_trial) {
-            if !Error::apart(self.truth(expr))?.is_ok_and(|truth| truth != Some(false)) {
+            let zone = trial.rule.as_ref().map_or(Ok(Zone::UTC), RowRule::zone)?;
+            if !Error::apart(zone.apply(|| self.truth(expr)))?.is_ok_and(|truth| truth != Some(false)) {
                 let owner = Fragment::of(&self.encode_key(write)?).owner;
                 validation::note_breaking_write(&write.table, trial, owner, self.context, self.access)?;
             }
@@ -82,7 +84,7 @@ impl Machine<'_> {
         progress: &mut Progress,
     ) -> Result {
         let Some(rule) = trial.rule.as_ref().filter(|_| progress.stage == Stage::Building) else { return Ok(()) };
-        let compiled = compile_rule(table, rule, self.access)?;
+        let (compiled, zone) = (compile_rule(table, rule, self.access)?, rule.zone()?);
         let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
         let mut machine = Machine::new(&plan, self.context, self.access, &memory);
         'pages: for _ in 0..pages {
@@ -91,7 +93,7 @@ impl Machine<'_> {
                 break;
             }
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
-                if !machine.obeys(&compiled, table, &key, &stored)? {
+                if !zone.apply(|| machine.obeys(&compiled, table, &key, &stored))? {
                     progress.stage = Stage::Failed;
                     break 'pages;
                 }

@@ -1,9 +1,11 @@
 //! From a scan's probes to the keys and ranges that it must read: in order, and with no overlap.
 
 use bytes::Bytes;
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 use tidemark_base::{Direction, Fragment, OwnerId, Span};
-use tidemark_value::{Timestamp, Type, Value, key};
+use tidemark_value::{Timestamp, Type, Value, Zone, key};
 
 use super::scan::Reading;
 use super::{ALL, Held, Machine};
@@ -163,13 +165,20 @@ impl Machine<'_> {
                 }
                 Bound::Near(comparison, _) => {
                     let of = scan.key_type(probe.columns.len() + 1);
-                    let Some(floor) = floor_of(&value, of) else { continue };
-                    key::encode(&floor, &mut self.scratch);
-                    match comparison {
-                        Comparison::Greater => Comparison::GreaterOrEqual,
-                        Comparison::Less => Comparison::LessOrEqual,
-                        other => *other,
+                    // Around a change of the clocks, several local times may be one moment.
+                    let Some([first, last]) = floors_of(&value, of) else { continue };
+                    let ends = [
+                        (comparison.holds(Ordering::Less), Comparison::GreaterOrEqual, first),
+                        (comparison.holds(Ordering::Greater), Comparison::LessOrEqual, last),
+                    ];
+                    for (_, comparison, end) in ends.into_iter().filter(|(is_open, ..)| !is_open) {
+                        let end = self.encoded(&end);
+                        held.add(prefixes.len() * end.len())?;
+                        for (prefix, range) in prefixes.iter().zip(&mut ranges) {
+                            narrow(range, comparison, extended(prefix, end));
+                        }
                     }
+                    continue;
                 }
                 Bound::Like(_) => {
                     key::encode_text_prefix(value.as_str().map_or("", Bound::literal_prefix), &mut self.scratch);
@@ -228,16 +237,16 @@ pub fn choices<'value>(choice: &Choice, value: &'value Value) -> &'value [Value]
     }
 }
 
-/// The latest date or local time that is not after a `moment`, unless that is infinite.
-fn floor_of(moment: &Value, of: Type) -> Option<Value> {
+/// The dates or local times before which all are earlier than a finite `moment`, and after which all are later.
+fn floors_of(moment: &Value, of: Type) -> Option<[Value; 2]> {
     const DAY: i64 = 86_400_000_000;
-    let (Value::Timestamp(Timestamp(micros)) | Value::WallTime(Timestamp(micros))) = *moment else { return None };
-    let floor = if of == Type::Date {
-        Value::Date(Timestamp(micros.checked_sub(micros.rem_euclid(DAY))?))
-    } else {
-        Value::WallTime(Timestamp(micros))
+    let ends = match *moment {
+        Value::Timestamp(moment) if moment.is_finite() => moment.wall_time_bounds(&Zone::in_force()),
+        Value::WallTime(time) if time.is_finite() => [time; 2],
+        _ => return None,
     };
-    (micros != i64::MAX && micros != i64::MIN).then_some(floor)
+    let day = |time: Timestamp| Value::Date(Timestamp(time.0.saturating_sub(time.0.rem_euclid(DAY))));
+    Some(if of == Type::Date { ends.map(day) } else { ends.map(Value::WallTime) })
 }
 
 #[inline]

@@ -373,6 +373,8 @@ pub struct CreateFunction {
 /// What is None stays as it is.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FunctionChange {
+    /// Whether the statement is `ALTER PROCEDURE`.
+    pub expects_procedure: bool,
     pub is_definer: Option<bool>,
     pub search_path: Option<Option<String>>,
 }

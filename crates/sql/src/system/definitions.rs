@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use tidemark_value::{Modifier, Type, Value, wire};
+use tidemark_value::{Modifier, Type, Value, Zone, wire};
 
 use super::names::{full_name, relation_name, type_name};
 use super::objects::{Constraint, Index, Objects, Relation, Routine};
@@ -27,7 +27,9 @@ pub fn default_text(source: &str, of: Type) -> String {
     let is_one_string = scan::pieces(source).count() == 1 && source.starts_with('\'');
     let literal = match source.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\'')) {
         _ if source.len() > LITERAL_BYTES_MAX => None,
-        Some(inside) if is_one_string => wire::read_text(of, &inside.replace("''", "'")).ok().map(|value| (value, of)),
+        Some(inside) if is_one_string => {
+            Zone::UTC.apply(|| wire::read_text(of, &inside.replace("''", "'"))).ok().map(|value| (value, of))
+        }
         _ if source.starts_with(|first| matches!(first, '0'..='9' | '-' | '.')) => {
             wire::read_number_literal(source).ok()
         }

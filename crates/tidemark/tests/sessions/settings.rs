@@ -34,36 +34,18 @@ fn a_cursor_draws_no_values_for_rows_that_may_never_be_fetched() {
 }
 
 #[test]
-fn what_depends_on_the_time_zone_of_a_login_is_refused() {
+fn the_time_zone_of_a_login_reads_its_parameters_and_no_other_sessions() {
     let (cluster, mut utc, _) = start();
     utc.check("CREATE TABLE events (at timestamptz)", "CREATE TABLE; idle");
     let (mut wire, _) = Wire::log_in(&cluster.dsn("A"), &[("TimeZone", "Asia/Singapore")]);
-    wire.check(
-        "INSERT INTO events VALUES ('2027-03-01 08:00+08'), (NULL), (now() + interval '1 hour')",
-        "INSERT 0 3; idle",
-    );
-    assert_eq!(
-        wire.value("SELECT extract(epoch FROM '2027-03-01 08:00'::timestamp AT TIME ZONE 'Asia/Singapore')::bigint"),
-        "1803859200"
-    );
-    let local = [
-        "INSERT INTO events VALUES ('2027-03-01 08:00')",
-        "INSERT INTO events VALUES ('2027-03-01 08:00'::timestamp)",
-        "DELETE FROM events WHERE at::date = '2020-01-01'",
-        "UPDATE events SET at = date_trunc('day', at)",
-        "DELETE FROM events WHERE current_date < '2020-01-01'",
-    ];
-    local.iter().for_each(|sql| wire.check(sql, "!0A000; idle"));
-    for (value, replies) in
-        [("2027-03-01 08:00", "parsed; !0A000; idle"), ("2027-03-01 08:00+08", "parsed; bound; INSERT 0 1; idle")]
-    {
-        wire.parse("", "INSERT INTO events VALUES ($1)").bind("", "", &[value], false).execute("", 0);
-        wire.check_sync(replies);
+    wire.query("SET TIME ZONE 'UTC'; RESET TimeZone").replies();
+    for (wire, due) in [(&mut wire, "2027-03-01 08:00:00+08"), (&mut utc, "2027-03-01 08:00:00+00")] {
+        wire.parse("", "INSERT INTO events VALUES ($1), ('2027-03-01 08:00')");
+        wire.bind("", "", &["2027-03-01 08:00"], false).execute("", 0);
+        wire.check_sync("parsed; bound; INSERT 0 2; idle");
+        assert_eq!(wire.value("SELECT at FROM events GROUP BY at HAVING count(*) = 2 ORDER BY at DESC LIMIT 1"), due);
     }
-    wire.check("SET TIME ZONE 'UTC'", "SET; idle");
-    wire.check(local[0], "INSERT 0 1; idle");
-    wire.check("RESET TimeZone", "RESET; idle");
-    wire.check(local[0], "!0A000; idle");
+    assert_eq!(utc.value("SELECT max(at) - min(at) FROM events"), "08:00:00");
 }
 
 #[test]
@@ -75,34 +57,20 @@ fn lock_timeout_ends_the_wait_for_an_advisory_lock() {
 }
 
 #[test]
-fn no_stored_text_or_hidden_cast_goes_by_utc_for_a_login_in_another_zone() {
+fn hidden_casts_and_deferred_checks_go_by_the_sessions_zone() {
     let (cluster, _, _) = start();
-    let schema =
-        "CREATE TABLE events (at timestamptz PRIMARY KEY); CREATE TABLE notes (at timestamp REFERENCES events);
-        CREATE FUNCTION in_sql() RETURNS timestamp LANGUAGE sql AS 'SELECT now()';
-        CREATE FUNCTION by_into(OUT local timestamp) LANGUAGE plpgsql AS 'BEGIN SELECT now() INTO local; END'";
+    let schema = "CREATE TABLE events (at timestamptz PRIMARY KEY);
+        CREATE TABLE notes (at timestamp REFERENCES events INITIALLY DEFERRED);
+        CREATE FUNCTION by_into(OUT local timestamp) LANGUAGE plpgsql AS 'BEGIN SELECT at INTO local FROM events; END'";
     cluster.try_sql("A", schema).unwrap();
     let (mut wire, _) = Wire::log_in(&cluster.dsn("A"), &[("TimeZone", "Asia/Singapore")]);
-    for sql in [
-        "ALTER TABLE stock ADD since timestamptz DEFAULT '2027-03-01'",
-        "ALTER TABLE stock ADD since timestamp DEFAULT now()",
-        "CREATE TABLE later (at timestamptz DEFAULT '2027-03-01')",
-        "ALTER TABLE events ADD CHECK (at > '2027-03-01') NOT VALID",
-        "CREATE VIEW recent AS SELECT at FROM events WHERE at > '2027-03-01'",
-        "CREATE FUNCTION f(timestamptz DEFAULT '2027-03-01') RETURNS integer LANGUAGE sql AS 'SELECT 1'",
-        "INSERT INTO events SELECT now() UNION SELECT date '2027-03-01'",
-        "INSERT INTO notes VALUES ('2027-03-01')",
-        "DELETE FROM events WHERE at IN (SELECT date '2027-03-01')",
-        "DELETE FROM events WHERE in_sql() IS NULL",
-        "DELETE FROM events WHERE by_into() IS NULL",
-        "DELETE FROM events WHERE to_jsonb(at) IS NULL",
-    ] {
-        wire.check(sql, "!0A000; idle");
-    }
     wire.check(
-        "CREATE TABLE later (at timestamp DEFAULT now(), until timestamptz DEFAULT 'infinity')",
-        "CREATE TABLE; idle",
+        "INSERT INTO events SELECT timestamptz '2027-02-28 16:00Z' UNION SELECT date '2027-03-01'",
+        "INSERT 0 1; idle",
     );
+    wire.check("INSERT INTO notes VALUES ('2027-03-01')", "INSERT 0 1; idle");
+    assert!(wire.query("INSERT INTO notes VALUES ('2027-02-28 16:00')").replies().ends_with("!23503; idle"));
+    assert_eq!(wire.value("SELECT by_into()"), "2027-03-01 00:00:00");
     wire.check("SET client_min_messages = nonsense", "!22023; idle");
     wire.check("SET extra_float_digits = 0.2", "!0A000; idle");
 }
@@ -147,10 +115,22 @@ fn a_local_time_that_a_table_already_has_stops_no_login_in_another_zone() {
         wire.check(&format!("ALTER TABLE events {change}"), "ALTER TABLE; idle");
     }
     assert_eq!(utc.value("SELECT at FROM events"), "2020-01-01 00:00:00+00");
-    // The same words would now mean another moment.
-    for change in [format!("ALTER at SET {default}"), format!("DROP CONSTRAINT recent, ADD {check} NOT VALID")] {
-        wire.check(&format!("ALTER TABLE events {change}"), "!0A000; idle");
+    // The same words now mean another moment.
+    wire.check(&format!("ALTER TABLE events ALTER at SET {default}"), "ALTER TABLE; idle");
+    assert_eq!(utc.value("INSERT INTO events VALUES (2) RETURNING at"), "2019-12-31 16:00:00+00");
+}
+
+#[test]
+fn a_request_id_is_for_one_time_zone() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("CREATE TABLE events (at timestamptz)", "CREATE TABLE; idle");
+    let insert = "SET tidemark.request_id = 'r'; INSERT INTO events VALUES ('2027-03-01')";
+    for (zone, is_repeat) in [("UTC", true), ("Etc/GMT", true), ("Europe/London", false)] {
+        wire.query(&format!("SET TIME ZONE '{zone}'")).replies();
+        let replies = wire.query(insert).replies();
+        assert_eq!(replies.ends_with("INSERT 0 1; idle"), is_repeat, "{replies}");
     }
+    assert_eq!(wire.value("SELECT count(*) FROM events"), "1");
 }
 
 #[test]

@@ -14,7 +14,9 @@ pub(super) fn register(catalog: &mut Catalog) {
         .add("+", &[DATE, TIME], WALL_TIME, |_, a| a[0].timestamp()?.add(lasting(a[1].time()?)).map(Value::WallTime));
     catalog
         .add("+", &[TIME, DATE], WALL_TIME, |_, a| a[1].timestamp()?.add(lasting(a[0].time()?)).map(Value::WallTime));
-    catalog.add_impure("localtime", Volatility::Stable, TIME, |context, _| Ok(Value::Time(context.now.time_of_day())));
+    catalog.add_impure("localtime", Volatility::Stable, TIME, |context, _| {
+        Ok(Value::Time(context.now.local()?.time_of_day()))
+    });
     catalog.add("make_time", &[INT4, INT4, FLOAT], TIME, |_, a| {
         Ok(Value::Time(Timestamp::make([2000, 1, 1, a[0].int()?, a[1].int()?], a[2].float()?, Type::Time)?.0))
     });

@@ -3,7 +3,7 @@
 use super::Catalog;
 use super::slots::{BOOL, FLOAT, INT4, INTERVAL, NUMERIC, TEXT, TIMESTAMP};
 use crate::time::{DAY, HOUR, MINUTE, SECOND, out_of_range};
-use crate::{Cast, Context, Interval, Result, SqlError, Timestamp, Type, Value, Volatility, sqlstate};
+use crate::{Cast, Context, Interval, Result, SqlError, Timestamp, Type, Value, Volatility, Zone, sqlstate};
 
 pub(super) fn register(catalog: &mut Catalog) {
     register_operators(catalog);
@@ -19,26 +19,25 @@ pub(super) fn register(catalog: &mut Catalog) {
             Cast::explicit(Type::Numeric, Type::Float8)?.apply(extract(context, a)?)
         });
     }
-    catalog
-        .add("date_trunc", &[TEXT, TIMESTAMP], TIMESTAMP, |_, a| Ok(a[1].timestamp()?.truncate(a[0].str()?)?.into()));
+    catalog.add("date_trunc", &[TEXT, TIMESTAMP], TIMESTAMP, |_, a| {
+        Ok(a[1].timestamp()?.truncate_in(a[0].str()?, &Zone::in_force())?.into())
+    });
     catalog.add("date_trunc", &[TEXT, INTERVAL], INTERVAL, |_, a| Ok(a[1].interval()?.truncate(a[0].str()?)?.into()));
     catalog.add("date_bin", &[INTERVAL, TIMESTAMP, TIMESTAMP], TIMESTAMP, |_, a| {
         Ok(a[1].timestamp()?.bin(a[0].interval()?, a[2].timestamp()?)?.into())
     });
-    catalog.add("age", &[TIMESTAMP, TIMESTAMP], INTERVAL, |_, a| Ok(a[0].timestamp()?.age(a[1].timestamp()?)?.into()));
+    catalog.add("age", &[TIMESTAMP, TIMESTAMP], INTERVAL, |_, a| {
+        Ok(a[0].timestamp()?.age(a[1].timestamp()?, &Zone::in_force())?.into())
+    });
     catalog.add("isfinite", &[TIMESTAMP], BOOL, |_, a| Ok(a[0].timestamp()?.is_finite().into()));
     catalog.add("isfinite", &[INTERVAL], BOOL, |_, _| Ok(true.into()));
-    catalog.add("to_char", &[TIMESTAMP, TEXT], TEXT, |_, a| Ok(a[0].timestamp()?.format(a[1].str()?, "UTC")?.into()));
+    catalog.add("to_char", &[TIMESTAMP, TEXT], TEXT, |_, a| {
+        Ok(a[0].timestamp()?.format(a[1].str()?, Some(&Zone::in_force()))?.into())
+    });
     catalog.add("to_char", &[INTERVAL, TEXT], TEXT, |_, a| Ok(a[0].interval()?.format(a[1].str()?)?.into()));
     catalog.add("to_timestamp", &[FLOAT], TIMESTAMP, from_epoch);
-    catalog.add("make_timestamptz", &[INT4, INT4, INT4, INT4, INT4, FLOAT], TIMESTAMP, |_, a| {
-        Ok(Timestamp::make(
-            [a[0].int()?, a[1].int()?, a[2].int()?, a[3].int()?, a[4].int()?],
-            a[5].float()?,
-            Type::Timestamptz,
-        )?
-        .into())
-    });
+    catalog.add("make_timestamptz", &[INT4, INT4, INT4, INT4, INT4, FLOAT], TIMESTAMP, make_moment);
+    catalog.add("make_timestamptz", &[INT4, INT4, INT4, INT4, INT4, FLOAT, TEXT], TIMESTAMP, make_moment);
     let parameters = [INT4, INT4, INT4, INT4, INT4, INT4, FLOAT];
     for count in 0..=parameters.len() {
         catalog.add("make_interval", &parameters[..count], INTERVAL, make_interval);
@@ -59,10 +58,14 @@ pub(super) fn register(catalog: &mut Catalog) {
 }
 
 fn register_operators(catalog: &mut Catalog) {
-    catalog.add("+", &[TIMESTAMP, INTERVAL], TIMESTAMP, |_, a| Ok(a[0].timestamp()?.add(a[1].interval()?)?.into()));
-    catalog.add("+", &[INTERVAL, TIMESTAMP], TIMESTAMP, |_, a| Ok(a[1].timestamp()?.add(a[0].interval()?)?.into()));
+    catalog.add("+", &[TIMESTAMP, INTERVAL], TIMESTAMP, |_, a| {
+        Ok(a[0].timestamp()?.add_locally(a[1].interval()?)?.into())
+    });
+    catalog.add("+", &[INTERVAL, TIMESTAMP], TIMESTAMP, |_, a| {
+        Ok(a[1].timestamp()?.add_locally(a[0].interval()?)?.into())
+    });
     catalog.add("-", &[TIMESTAMP, INTERVAL], TIMESTAMP, |_, a| {
-        Ok(a[0].timestamp()?.add(a[1].interval()?.negate()?)?.into())
+        Ok(a[0].timestamp()?.add_locally(a[1].interval()?.negate()?)?.into())
     });
     catalog.add("-", &[TIMESTAMP, TIMESTAMP], INTERVAL, |_, a| Ok(a[0].timestamp()?.since(a[1].timestamp()?)?.into()));
     catalog.add("+", &[INTERVAL, INTERVAL], INTERVAL, |_, a| Ok(a[0].interval()?.add(a[1].interval()?)?.into()));
@@ -83,8 +86,25 @@ fn multiply(interval: Interval, factor: f64) -> Result<Value> {
 fn extract(_: &mut Context, a: &[Value]) -> Result<Value> {
     match &a[1] {
         Value::Interval(interval) => Ok(interval.extract(a[0].str()?)?.into()),
-        other => Ok(other.timestamp()?.extract(a[0].str()?)?.into()),
+        other => Ok(other.timestamp()?.extract(a[0].str()?, &Zone::in_force())?.into()),
     }
+}
+
+fn make_moment(_: &mut Context, a: &[Value]) -> Result<Value> {
+    let fields = [a[0].int()?, a[1].int()?, a[2].int()?, a[3].int()?, a[4].int()?];
+    let shown = Timestamp::make(fields, a[5].float()?, Type::Timestamptz)?;
+    Ok(Value::Timestamp(match a.get(6).map(Value::str).transpose()? {
+        None => shown.moment(&Zone::in_force()),
+        // Here alone an offset counts east, as it does in a timestamp.
+        Some(offset) if offset.starts_with(['+', '-']) => {
+            shown.shifted(format!("2000-01-01 00:00{offset}").parse::<Timestamp>()?.0)
+        }
+        Some(name) if name.starts_with(|first: char| first.is_ascii_digit()) => {
+            let message = format!("invalid input syntax for type numeric time zone: \"{name}\"");
+            Err(SqlError::invalid_parameter(message))
+        }
+        Some(name) => shown.moment(&Zone::named(name)?),
+    }?))
 }
 
 fn from_epoch(_: &mut Context, a: &[Value]) -> Result<Value> {

@@ -1,20 +1,17 @@
 //! `date` and `timestamp without time zone`: a day, and a time on a wall clock that could hang anywhere.
 //!
 //! Both are held as the [`Timestamp`] at which a clock in UTC shows them. So they share its arithmetic, and only their
-//! input and output are their own. Named zones come from a database inside the program, which is the same at every node.
+//! input and output are their own. A [`Zone`] turns them into moments, and back.
 
 use std::fmt;
 
 use chrono::Datelike;
-use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
-use super::{DAY, SECOND, Timestamp, out_of_range, too_late};
-use crate::{Result, SqlError};
+use super::{DAY, Interval, Timestamp, Zone, out_of_range, too_late};
+use crate::Result;
 
 /// The first day that PostgreSQL has no `date` for, counted from 2000-01-01.
 const POSTGRESQL_DAYS_END: i64 = 2_145_031_949;
-/// Dates fall on the same days of the week again after 400 years.
-const CALENDAR_CYCLE_SECONDS: i64 = 146_097 * 86_400;
 
 impl Timestamp {
     /// The start of its day.
@@ -49,44 +46,45 @@ impl Timestamp {
     }
 
     /// What a clock in `zone` shows at this moment.
-    pub(crate) fn wall_time(self, zone: &str) -> Result<Self> {
-        self.shift(zone, |zone, moment| zone.to_offset(moment))
+    pub(crate) fn wall_time(self, zone: &Zone) -> Result<Self> {
+        self.shifted(zone.offset_at(self))
     }
 
-    /// The moment at which a clock in `zone` shows this. Of two it is the later, and a time that the clock skips is read
-    /// as if it had not, as in PostgreSQL.
-    pub(crate) fn moment(self, zone: &str) -> Result<Self> {
-        self.shift(zone, |zone, shown| match zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(shown)).offset() {
-            AmbiguousOffset::Unambiguous { offset }
-            | AmbiguousOffset::Gap { before: offset, .. }
-            | AmbiguousOffset::Fold { after: offset, .. } => -offset,
-        })
+    /// The moment at which a clock in `zone` shows this.
+    pub(crate) fn moment(self, zone: &Zone) -> Result<Self> {
+        self.shifted(-zone.offset_showing(self))
     }
 
-    fn shift(self, name: &str, offset: impl Fn(&TimeZone, jiff::Timestamp) -> Offset) -> Result<Self> {
-        if !self.is_finite() {
-            return Ok(self);
+    /// What a clock in the zone in force shows at this moment.
+    pub(crate) fn local(self) -> Result<Self> {
+        self.wall_time(&Zone::in_force())
+    }
+
+    /// In `zone`, a time before the first of these is before this moment, and one after the second is after it. They differ only
+    /// near a change of the clocks.
+    pub fn wall_time_bounds(self, zone: &Zone) -> [Self; 2] {
+        let mut offsets = [-2 * DAY, 0, 2 * DAY].map(|away| zone.offset_at(Self(self.0.saturating_add(away))));
+        offsets.sort_unstable();
+        [offsets[0], offsets[2]].map(|offset| self.shown_at(offset))
+    }
+
+    pub(crate) fn shifted(self, micros: i64) -> Result<Self> {
+        if self.is_finite() { Self::checked(i128::from(self.0) + i128::from(micros)) } else { Ok(self) }
+    }
+
+    /// What a clock with a zone's `offset` shows. That may be just out of range, so it must not become a value.
+    pub(super) fn shown_at(self, offset: i64) -> Self {
+        if self.is_finite() { Self(self.0.saturating_add(offset)) } else { self }
+    }
+
+    /// Months and days go by the calendar of the zone in force, so a day may last 23 hours.
+    pub(crate) fn add_locally(self, Interval { months, days, micros }: Interval) -> Result<Self> {
+        let mut sum = self;
+        for (months, days) in [(months, 0), (0, days)].into_iter().filter(|&step| step != (0, 0)) {
+            let zone = Zone::in_force();
+            sum = sum.wall_time(&zone)?.add(Interval { months, days, micros: 0 })?.moment(&zone)?;
         }
-        // PostgreSQL reads any other name as an abbreviation, or as an offset whose sign is the reverse of ISO 8601's.
-        if !name.contains('/') && !name.eq_ignore_ascii_case("utc") {
-            let hint = "Give its full name, such as Asia/Singapore, or UTC.";
-            return Err(SqlError::unsupported(format_args!("the time zone \"{name:.63}\""), hint));
-        }
-        let zone = jiff::tz::db().get(name).ok().filter(|zone| !zone.is_unknown());
-        let zone =
-            zone.ok_or_else(|| SqlError::invalid_parameter(format!("time zone \"{name:.63}\" not recognized")))?;
-        // jiff ends within the year 9999. A zone's last rule repeats as the calendar does.
-        let seconds = self.unix_micros().div_euclid(SECOND);
-        let cycles = (seconds / CALENDAR_CYCLE_SECONDS - 2).max(0);
-        let instant = jiff::Timestamp::from_second(seconds - cycles * CALENDAR_CYCLE_SECONDS)
-            .map_err(|_| out_of_range("timestamp"))?;
-        // The database is kept exact only from then on, and its builds differ on what came before.
-        let is_fixed =
-            name.eq_ignore_ascii_case("utc") || name.get(..4).is_some_and(|it| it.eq_ignore_ascii_case("etc/"));
-        if self.unix_micros() < -DAY && !is_fixed {
-            return Err(SqlError::unsupported("a time zone before 1970", "Leave the time in UTC, or add the offset."));
-        }
-        Self::checked((self.0 + i64::from(offset(&zone, instant).seconds()) * SECOND).into())
+        sum.shifted(micros)
     }
 
     /// Shows the day, and then whatever `rest` writes, with the era last.

@@ -3,21 +3,22 @@
 use chrono::{Datelike, NaiveDate};
 
 use super::unit::Unit;
-use super::{DAY, HOUR, Interval, MINUTE, Timestamp, out_of_range};
+use super::{DAY, HOUR, Interval, MINUTE, SECOND, Timestamp, Zone, out_of_range};
 use crate::{Numeric, Result, SqlError, Type, sqlstate};
 
 impl Timestamp {
     /// `None` for a field that goes round in circles, such as the hour, of an infinite timestamp.
-    pub(crate) fn extract(self, field: &str) -> Result<Option<Numeric>> {
-        let field = field.to_ascii_lowercase();
-        let (date, unit) = (self.date(), Unit::named(&field));
+    pub(crate) fn extract(self, field: &str, zone: &Zone) -> Result<Option<Numeric>> {
+        let (field, offset) = (field.to_ascii_lowercase(), zone.offset_at(self));
+        let shown = self.shown_at(offset);
+        let (date, unit) = (shown.date(), Unit::named(&field));
         // There is no year 0, nor a century 0.
         let counted = |year: i32, length: i32| {
             if year > 0 { (year + length - 1) / length } else { -((length - year) / length) }
         };
         let whole = |number: i32| Ok(Numeric::from(i64::from(number)));
         let number = match (unit, field.as_str()) {
-            (Some(unit), _) if unit < Unit::Day => clock_field(self.time_of_day(), unit),
+            (Some(unit), _) if unit < Unit::Day => clock_field(shown.time_of_day(), unit),
             (Some(Unit::Day), _) => whole(date.day() as i32),
             (Some(Unit::Week), _) => whole(date.iso_week().week() as i32),
             (Some(Unit::Month), _) => whole(date.month() as i32),
@@ -29,10 +30,12 @@ impl Timestamp {
             (None, "isodow") => whole(date.weekday().number_from_monday() as i32),
             (None, "doy") => whole(date.ordinal() as i32),
             (None, "isoyear") => whole(counted(date.iso_week().year(), 1)),
-            (None, "timezone" | "timezone_hour" | "timezone_minute") => whole(0),
-            (None, "julian") => {
-                Numeric::from(self.time_of_day()).divide(&DAY.into())?.add(&(self.0.div_euclid(DAY) + 2_451_545).into())
-            }
+            (None, "timezone") => Ok((offset / SECOND).into()),
+            (None, "timezone_hour") => Ok((offset / HOUR).into()),
+            (None, "timezone_minute") => Ok((offset % HOUR / MINUTE).into()),
+            (None, "julian") => Numeric::from(shown.time_of_day())
+                .divide(&DAY.into())?
+                .add(&(shown.0.div_euclid(DAY) + 2_451_545).into()),
             (None, _) => Err(bad_unit(&field, Type::Timestamptz)),
         }?;
         if self.is_finite() {
@@ -62,7 +65,7 @@ impl Timestamp {
     }
 
     /// Truncates what a clock in `zone` shows. Below a day the offset stays as it was, even if the clock has changed since.
-    pub(crate) fn truncate_in(self, field: &str, zone: &str) -> Result<Self> {
+    pub(crate) fn truncate_in(self, field: &str, zone: &Zone) -> Result<Self> {
         let shown = self.wall_time(zone)?;
         let start = shown.truncate(field)?;
         match Unit::named(&field.to_ascii_lowercase()) {

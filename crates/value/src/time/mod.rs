@@ -1,4 +1,4 @@
-//! Moments and lengths of time, held as PostgreSQL holds them. The time zone is always UTC, so a day is 24 hours.
+//! Moments and lengths of time, held as PostgreSQL holds them. Their calendar is that of UTC, unless a [`Zone`] is given.
 
 mod civil;
 mod fields;
@@ -9,6 +9,7 @@ mod pattern_input;
 mod timestamp;
 mod timestamp_input;
 mod unit;
+mod zone;
 
 use std::fmt;
 
@@ -17,6 +18,7 @@ pub use interval::Interval;
 pub use timestamp::Timestamp;
 pub(crate) use timestamp_input::read_time;
 pub(crate) use unit::{DAY, HOUR, MINUTE, SECOND};
+pub use zone::Zone;
 
 use crate::{SqlError, sqlstate};
 

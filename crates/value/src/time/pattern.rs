@@ -2,7 +2,7 @@
 
 use chrono::Datelike;
 
-use super::{HOUR, Interval, MINUTE, SECOND, Timestamp};
+use super::{HOUR, Interval, MINUTE, SECOND, Timestamp, Zone};
 use crate::{Result, SqlError, sqlstate};
 
 pub(super) const PATTERN_BYTES_MAX: usize = 4096;
@@ -12,8 +12,8 @@ const KEYWORDS: &str = "A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF
     IW IYYY IYY IY I J MI MM MONTH Month MON Mon MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
 
 impl Timestamp {
-    /// `zone` is what `TZ` shows.
-    pub(crate) fn format(self, pattern: &str, zone: &str) -> Result<Option<String>> {
+    /// A timestamp without a time zone has no `zone`.
+    pub(crate) fn format(self, pattern: &str, zone: Option<&Zone>) -> Result<Option<String>> {
         if self.is_finite() {
             expand(pattern, |keyword, unpadded| self.field(keyword, unpadded, zone))
         } else {
@@ -21,8 +21,10 @@ impl Timestamp {
         }
     }
 
-    fn field(self, keyword: &str, unpadded: bool, zone: &str) -> Option<String> {
-        let (date, micros) = (self.date(), self.time_of_day());
+    fn field(self, keyword: &str, unpadded: bool, zone: Option<&Zone>) -> Option<String> {
+        let offset = zone.map_or(0, |zone| zone.offset_at(self));
+        let (shown, sign, east) = (self.shown_at(offset), if offset < 0 { '-' } else { '+' }, offset.abs());
+        let (date, micros) = (shown.date(), shown.time_of_day());
         let width = |padded: usize| if unpadded { 0 } else { padded };
         let number = |value: i64, padded| format!("{value:00$}", width(padded));
         let word = |name: &str, padded| {
@@ -58,10 +60,14 @@ impl Timestamp {
             "SS" => number(micros % MINUTE / SECOND, 2),
             "MS" | "FF3" => format!("{:03}", micros % SECOND / 1000),
             "US" | "FF6" => format!("{:06}", micros % SECOND),
-            "TZ" => word(zone, 0),
-            "OF" => format!("+{}", number(0, 2)),
-            "TZH" => "+00".to_owned(),
-            "TZM" => "00".to_owned(),
+            "TZ" => {
+                let name = zone.map(|zone| zone.abbreviation_at(self)).unwrap_or_default();
+                if keyword == "tz" { name.to_ascii_lowercase() } else { name }
+            }
+            "OF" if east % HOUR == 0 => format!("{sign}{}", number(east / HOUR, 2)),
+            "OF" => format!("{sign}{}:{:02}", number(east / HOUR, 2), east % HOUR / MINUTE),
+            "TZH" => format!("{sign}{:02}", east / HOUR),
+            "TZM" => format!("{:02}", east % HOUR / MINUTE),
             _ => return None,
         })
     }

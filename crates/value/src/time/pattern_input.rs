@@ -17,8 +17,8 @@ struct Fields {
 }
 
 impl Timestamp {
-    /// What the clock in `text` shows, and its offset in microseconds east.
-    pub(crate) fn scan(text: &str, pattern: &str) -> Result<(Self, i64)> {
+    /// What the clock in `text` shows, and its offset in microseconds east, if it has one.
+    pub(crate) fn scan(text: &str, pattern: &str) -> Result<(Self, Option<i64>)> {
         let fields = Fields::read(text, pattern).ok_or_else(|| {
             let hint =
                 "Use YYYY, MM, Mon, Month, DD, HH24, HH12, AM, MI, SS, MS, US, TZH and TZM, and text that fits them.";
@@ -37,8 +37,9 @@ impl Timestamp {
                 )
             },
         )?;
+        let has_offset = fields.numbers[7..].iter().any(Option::is_some);
         let offset = east_hours * HOUR + east_minutes * MINUTE;
-        Ok((Self(shown.0 + micros), if fields.is_west { -offset } else { offset }))
+        Ok((Self(shown.0 + micros), has_offset.then_some(if fields.is_west { -offset } else { offset })))
     }
 }
 

@@ -5,7 +5,8 @@ use std::fmt;
 use chrono::{Datelike, Months, NaiveDate};
 use minicbor::{Decode, Encode};
 
-use super::{DAY, Interval, out_of_range, too_late};
+use super::zone::offset_text;
+use super::{DAY, Interval, Zone, out_of_range, too_late};
 use crate::Result;
 
 const UNIX_MICROS_AT_2000: i64 = 946_684_800_000_000;
@@ -74,14 +75,15 @@ impl Timestamp {
         Ok(Interval { months: 0, days: (micros / DAY) as i32, micros: micros % DAY })
     }
 
-    /// The calendar's difference: whole years and months, then what is left.
-    pub(crate) fn age(self, earlier: Self) -> Result<Interval> {
+    /// The calendar's difference: whole years and months, then what is left. It goes by what the clocks of `zone` show.
+    pub(crate) fn age(self, earlier: Self, zone: &Zone) -> Result<Interval> {
         self.since(earlier)?;
         if self < earlier {
-            return earlier.age(self)?.negate();
+            return earlier.age(self, zone)?.negate();
         }
-        let (end, start) = (self.date(), earlier.date());
-        let micros = self.time_of_day() - earlier.time_of_day();
+        let [later, earlier] = [self, earlier].map(|moment| moment.shown_at(zone.offset_at(moment)));
+        let (end, start) = (later.date(), earlier.date());
+        let micros = later.time_of_day() - earlier.time_of_day();
         let mut days = end.day() as i32 - start.day() as i32 - i32::from(micros < 0);
         let mut months = (end.year() - start.year()) * 12 + end.month() as i32 - start.month() as i32;
         if days < 0 {
@@ -92,11 +94,18 @@ impl Timestamp {
 
     /// As JSON shows it: ISO 8601, with a `T` and an offset in full.
     pub(crate) fn to_iso_8601(self) -> String {
-        self.to_string().replacen(' ', "T", 1).replacen('+', "+00:", 1)
+        fmt::from_fn(|formatter| self.write_locally(formatter, true)).to_string().replacen(' ', "T", 1)
+    }
+
+    fn write_locally(self, formatter: &mut fmt::Formatter<'_>, always_has_minutes: bool) -> fmt::Result {
+        match Zone::in_force().offset_at(self) {
+            0 if !always_has_minutes => self.write_with_clock(formatter, "+00"),
+            offset => self.shown_at(offset).write_with_clock(formatter, &offset_text(offset, always_has_minutes)),
+        }
     }
 
     pub(super) fn date(self) -> NaiveDate {
-        let days = self.0.div_euclid(DAY).clamp(DAYS.start, DAYS.end) + COMMON_ERA_DAY_AT_2000;
+        let days = self.0.div_euclid(DAY).clamp(DAYS.start - 1, DAYS.end) + COMMON_ERA_DAY_AT_2000;
         NaiveDate::from_num_days_from_ce_opt(days as i32).expect("the range lies within the calendar's")
     }
 
@@ -105,8 +114,9 @@ impl Timestamp {
     }
 }
 
+/// In the zone in force.
 impl fmt::Display for Timestamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.write_with_clock(formatter, "+00")
+        self.write_locally(formatter, false)
     }
 }

@@ -1,12 +1,12 @@
-//! Reading timestamps. Only ISO 8601's order of fields and numeric offsets are taken; PostgreSQL's other forms are
-//! refused as unsupported, not as wrong.
+//! Reading timestamps. A date has ISO 8601's order of fields, or its month in words. PostgreSQL's other forms are refused as
+//! unsupported, not as wrong.
 
 use std::str::FromStr;
 
 use chrono::NaiveDate;
 
-use super::{DAY, HOUR, MINUTE, SECOND, Timestamp, read_clock};
-use crate::wire::trim;
+use super::{DAY, HOUR, MINUTE, SECOND, Timestamp, Zone, read_clock};
+use crate::wire::{is_space, trim};
 use crate::{Result, SqlError, Type, sqlstate};
 
 impl FromStr for Timestamp {
@@ -31,6 +31,7 @@ impl Timestamp {
             _ => {}
         }
         let fields = Fields::read(&text).ok_or_else(|| unreadable(input, of))?;
+        let zone = fields.zone.clone().transpose()?;
         let overflow = |what| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("{what}: \"{input}\""));
         fields.require_early_enough(of)?;
         let Some((date, micros)) = fields.date().zip(fields.time_of_day()) else {
@@ -43,7 +44,12 @@ impl Timestamp {
         let (read, what) = match of {
             Type::Date => (Self::on(date, 0), "date out of range"),
             Type::Timestamp => (Self::on(date, micros), "timestamp out of range"),
-            _ => (Self::on(date, micros - offset), "timestamp out of range"),
+            _ => {
+                let zone = zone.or_else(|| (!fields.has_zone).then(Zone::in_force));
+                let shown = || Self::on(date, micros).unwrap_or(Self::NEGATIVE_INFINITY);
+                let offset = zone.map_or(offset, |zone| zone.offset_showing(shown()));
+                (Self::on(date, micros - offset), "timestamp out of range")
+            }
         };
         read.map_err(|error| if error == super::too_late() { error } else { overflow(what) })
     }
@@ -62,6 +68,7 @@ impl Timestamp {
             before_common_era: year < 0,
             clock,
             offset: None,
+            zone: None,
             has_zone: false,
         };
         fields.require_early_enough(of)?;
@@ -84,7 +91,8 @@ pub(crate) fn read_time(input: &str) -> Result<i64> {
         _ => (text.as_str(), None),
     };
     let fields = Fields::read(&format!("2000-01-01 {text}")).or_else(|| Fields::read(text));
-    let mut fields = fields.filter(|_| text.contains(':')).ok_or_else(|| unreadable(input, Type::Time))?;
+    let mut fields =
+        fields.filter(|it| text.contains(':') && it.zone.is_none()).ok_or_else(|| unreadable(input, Type::Time))?;
     // After a sign, the first clock would be an offset.
     if text
         .split(':')
@@ -113,13 +121,22 @@ struct Fields {
     clock: (i64, i64, i64),
     /// In microseconds east; `None` if out of range.
     offset: Option<i64>,
+    /// If it names one, in place of an offset.
+    zone: Option<Result<Zone>>,
+    /// Whether it has either.
     has_zone: bool,
 }
 
 impl Fields {
     fn read(text: &str) -> Option<Self> {
+        Self::read_in_order(text).or_else(|| Self::read_in_order(&with_numbered_month(text)?))
+    }
+
+    fn read_in_order(text: &str) -> Option<Self> {
         let before_common_era = text.ends_with("bc");
-        let text = text.strip_suffix("bc").or(text.strip_suffix("ad")).unwrap_or(text);
+        // Asia/Baghdad has no era.
+        let common_era = text.strip_suffix("ad").filter(|rest| !rest.ends_with(char::is_alphabetic));
+        let text = text.strip_suffix("bc").or(common_era).unwrap_or(text);
         let (date, rest) = text.split_at(text.find([' ', 't', 'z', '+']).unwrap_or(text.len()));
         let date = match *date.splitn(3, ['-', '/']).collect::<Vec<_>>() {
             [year, month, day] if year.len() >= 3 && month.len() <= 2 => [year, month, day],
@@ -128,8 +145,14 @@ impl Fields {
         };
         let rest = trim(rest.strip_prefix('t').unwrap_or(rest));
         let (clock, zone) = rest.split_at(rest.find(|c| !matches!(c, '0'..='9' | ':' | '.')).unwrap_or(rest.len()));
+        let mut named = None;
         let offset = match trim(zone) {
             "" | "z" | "utc" | "gmt" | "zulu" | "etc/utc" => Some(0),
+            name if name.starts_with(char::is_alphabetic) && !name.contains(is_space) => {
+                let (zone, is_word) = (Zone::named(name), name.chars().all(char::is_alphabetic));
+                named = Some((name.contains('/') || is_word && zone.is_ok()).then_some(zone)?);
+                Some(0)
+            }
             zone => {
                 let [hours, minutes, seconds] = read_offset(zone.strip_prefix(['+', '-'])?)?;
                 let sign = if zone.starts_with('-') { -1 } else { 1 };
@@ -142,6 +165,7 @@ impl Fields {
             before_common_era,
             clock: if clock.is_empty() { (0, 0, 0) } else { read_clock(clock)? },
             offset,
+            zone: named,
             has_zone: !trim(zone).is_empty(),
         })
     }
@@ -170,6 +194,19 @@ impl Fields {
     }
 }
 
+/// Turns a leading `4 mar 2027`, `04-mar-2027` or `march 4, 2027` into `2027-3-4`.
+fn with_numbered_month(text: &str) -> Option<String> {
+    let separator = text.chars().find(|letter| matches!(letter, ' ' | '-'))?;
+    let (first, rest) = text.split_once(separator)?;
+    let (second, rest) = rest.split_once(separator)?;
+    let second = second.strip_suffix(',').filter(|_| separator == ' ').unwrap_or(second);
+    let (year, rest) = rest.split_once(' ').unwrap_or((rest, ""));
+    let month = |word: &str| word.parse::<chrono::Month>().ok().map(|month| month.number_from_month());
+    let (month, day) = month(first).map(|month| (month, second)).or_else(|| Some((month(second)?, first)))?;
+    let are_digits = [year, day].iter().all(|field| field.bytes().all(|byte| byte.is_ascii_digit()));
+    (are_digits && year.len() == 4 && day.len() <= 2).then(|| format!("{year}-{month}-{day} {rest}"))
+}
+
 fn read_offset(text: &str) -> Option<[i64; 3]> {
     let mut parts = [0; 3];
     for (part, digits) in parts.iter_mut().zip(text.splitn(3, ':')) {
@@ -185,7 +222,7 @@ fn number(digits: &str) -> Option<i64> {
 fn unreadable(input: &str, of: Type) -> SqlError {
     // Every other form of a date that PostgreSQL reads has at least three digits.
     if input.bytes().filter(u8::is_ascii_digit).count() >= 3 {
-        let hint = "Write it as 2027-01-31 14:30:00+08, with a numeric offset or none.";
+        let hint = "Write it as 2027-01-31 14:30:00+08, with an offset, a zone such as Asia/Singapore, or neither.";
         return SqlError::unsupported(format_args!("the form of the timestamp \"{input}\""), hint);
     }
     let name = if matches!(of, Type::Timestamp | Type::Time) { of.short_name().to_owned() } else { of.to_string() };

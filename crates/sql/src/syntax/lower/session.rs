@@ -92,7 +92,7 @@ impl Lowering<'_> {
             (VariableSetKind::VarSetValue, "timezone")
                 if let [Node { node: Some(NodeEnum::TypeCast(cast)) }] = &args[..] =>
             {
-                Command::Set { value: Some(self.plain_value(cast.arg.as_deref())?), name, local }
+                Command::Set { value: Some(self.zone_interval(cast)?), name, local }
             }
             (VariableSetKind::VarSetValue, _) => {
                 let mut values = args.iter().map(|value| self.plain_value(Some(value))).collect::<Checked<Vec<_>>>()?;
@@ -107,6 +107,21 @@ impl Lowering<'_> {
                 return Err(unsupported("SET ... FROM CURRENT", "Give the value."));
             }
         })
+    }
+
+    /// As the setting takes it.
+    fn zone_interval(self, cast: &pg::TypeCast) -> Checked<String> {
+        /// The grammar's mask for `INTERVAL '8' HOUR`.
+        const HOUR: &str = "1024";
+        let text = self.plain_value(cast.arg.as_deref())?;
+        let fields = cast.type_name.iter().flat_map(|name| &name.typmods).next();
+        match fields.map(|mask| self.plain_value(Some(mask))).transpose()?.as_deref() {
+            Some(HOUR) if text.parse::<i32>().is_ok() => Ok(text),
+            Some(mask) if mask == HOUR || !text.contains(':') => {
+                Err(unsupported("this interval as a time zone", "Write INTERVAL '+08:00' HOUR TO MINUTE."))
+            }
+            _ => Ok(format!("INTERVAL '{text}'")),
+        }
     }
 
     fn declaration(

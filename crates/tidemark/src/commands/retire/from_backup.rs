@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_base::{Fragment, LayoutId, Lineage, OwnerId, Placement, SiteId};
 use tidemark_harness::Topology;
-use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
+use tidemark_sql::setting::{TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS};
 use tidemark_sql::{ConstraintParts, qualified_name, written_name};
 
 use super::backups::GIVE_UP;
@@ -375,7 +375,8 @@ impl Backup {
             false => anyhow::Ok(()),
         };
         accept_ids(cluster, "on")?;
-        let statement = format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement());
+        let statement =
+            format!("SET {USE_UNACCEPTED_ROWS} = on; SET {TRUST_EXISTING_ROWS} = on; {}", table.copy_statement());
         let loaded = cluster.load(table, &parts, statement, rows, true);
         accept_ids(cluster, "off")?;
         if parts.refuses_ids {
@@ -439,5 +440,5 @@ pub fn is_named(quoted: &str, bare: &str) -> bool {
 }
 
 pub fn load_statement(table: &Table) -> String {
-    format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement())
+    format!("SET {USE_UNACCEPTED_ROWS} = on; SET {TRUST_EXISTING_ROWS} = on; {}", table.copy_statement())
 }
