@@ -16,7 +16,7 @@ use crate::catalog::{self, signature};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Callee, Expr};
 use crate::syntax::parse_expression;
-use crate::syntax::tree::{Call, Expr as Written, GROUPING, Name};
+use crate::syntax::tree::{Call, Expr as Written, GROUPING, Name, TypeName};
 use crate::system;
 
 /// What `SELECT version()` answers. Drivers read the number.
@@ -48,6 +48,16 @@ impl Compiler<'_> {
         }
         if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("{} is not an aggregate function", call.name)).into());
+        }
+        // An old way to write a cast, and the only use of that type.
+        if let ("uuid_in", [Written::Cast(operand, to)]) = (call.name.name.as_str(), &call.arguments[..])
+            && *to == TypeName::plain("cstring")
+            && is_builtin_schema(&call.name)
+            && call.named.is_empty()
+        {
+            self.catalog.require_format_12("uuid_in")?;
+            let text = Written::Cast(operand.clone(), TypeName::plain("text"));
+            return self.expr(&Written::Cast(Box::new(text), TypeName::plain("uuid")));
         }
         if let Some(intrinsic) = self.intrinsic(call)? {
             return Ok(intrinsic);

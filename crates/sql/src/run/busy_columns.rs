@@ -20,7 +20,8 @@ impl Machine<'_> {
     #[inline(never)]
     pub fn with_busy_columns(&mut self, scan: &Scan, summary: &Summary, key: &[u8]) -> Result<Option<Summary>> {
         // Code that enforces a rule on the session keeps the whole promise.
-        let applies = !self.is_in_definer && !self.is_guarding && !scan.numbers.is_empty() && !self.can_write(key);
+        let enforces = self.is_in_definer || self.is_guarding || self.trigger_state.depth > 0;
+        let applies = !enforces && !scan.numbers.is_empty() && !self.can_write(key);
         let Some(setting) = changed(self.context.session.settings.as_deref(), BUSY_COLUMNS).filter(|_| applies) else {
             return Ok(None);
         };
