@@ -359,10 +359,9 @@ impl<H: Host> Session<H> {
         call.nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
         call.read_only = self.block.fix_read_only(self.settings.default_read_only);
         (call.settings, call.has_cursors) = (self.settings.changed.clone(), !self.cursors.is_empty());
-        match call.statement.starts_with(&["DO", "TRUNCATE", "ALTER", "DROP", "CREATE"]) {
-            Some("DO") => call.is_in_block = Some(self.block.status != BlockStatus::None),
-            Some(_) => self.name_tables_in_use(&mut call),
-            None => {}
+        if let Some(verb) = call.statement.starts_with(&["DO", "TRUNCATE", "ALTER", "DROP", "CREATE"]) {
+            call.is_in_block = (verb == "DO").then_some(self.block.status != BlockStatus::None).or(call.is_in_block);
+            self.name_tables_in_use(&mut call);
         }
         let own_id = match (&call.input, known) {
             (Input::Parameters(values), Some(known)) => {

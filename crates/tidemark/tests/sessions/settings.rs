@@ -121,16 +121,16 @@ fn a_local_time_that_a_table_already_has_stops_no_login_in_another_zone() {
 }
 
 #[test]
-fn a_request_id_is_for_one_time_zone() {
+fn a_repeat_in_another_time_zone_gets_the_first_outcome() {
     let (_cluster, mut wire, _) = start();
     wire.check("CREATE TABLE events (at timestamptz)", "CREATE TABLE; idle");
     let insert = "SET tidemark.request_id = 'r'; INSERT INTO events VALUES ('2027-03-01')";
-    for (zone, is_repeat) in [("UTC", true), ("Etc/GMT", true), ("Europe/London", false)] {
+    for zone in ["UTC", "Etc/GMT", "Asia/Tokyo"] {
         wire.query(&format!("SET TIME ZONE '{zone}'")).replies();
         let replies = wire.query(insert).replies();
-        assert_eq!(replies.ends_with("INSERT 0 1; idle"), is_repeat, "{replies}");
+        assert!(replies.ends_with("INSERT 0 1; idle"), "{replies}");
     }
-    assert_eq!(wire.value("SELECT count(*) FROM events"), "1");
+    assert_eq!(wire.value("SELECT string_agg(at::text, ', ') FROM events"), "2027-03-01 09:00:00+09");
 }
 
 #[test]
