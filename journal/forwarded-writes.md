@@ -48,7 +48,7 @@ On real processes (a debug build, two sites of three nodes on two cores of a bus
 
 That flood was limited by its clients. The simulator has one that fills the lines.
 
-With only `[accepts_writes]` added, Directus, Celery, pgbench, Alembic and Prisma do their jobs at a second site 100 ms away.
+With only `[accepts_writes]` added, Directus, Celery, pgbench, Alembic, Prisma and Oscar do their jobs at a second site 100 ms away.
 Directus then takes three minutes to make its schema, since each change of it needs both sites.
 
 ## Wrong guesses

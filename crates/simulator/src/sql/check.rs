@@ -23,6 +23,7 @@ pub struct Check<'a> {
     pub outlasted_drops: &'a BTreeSet<usize>,
     /// All that the cluster may have had. The first has every name.
     pub placements: &'a [&'a Placement],
+    pub has_forwarding: bool,
     pub loss: Option<(&'a Remains, &'a LostSite)>,
     /// Where the first schema was made.
     pub schema: Position,
@@ -95,7 +96,12 @@ impl Check<'_> {
                 let makes_index = |it: &Request| it.statements.iter().any(|it| matches!(it, Statement::CreateIndex(_)));
                 request.has_counters() && message.contains("an index uses it") && self.requests.iter().any(makes_index)
             }
-            "40003" => request.writes && !request.rolls_back,
+            "40003" => {
+                // Another site may have recorded its id.
+                let may_go = |it: &&Placement| self.sites_for(it, attempt.node.site, request).len() > 1;
+                (request.writes || request.request_id.is_some() && self.placements.iter().any(may_go))
+                    && !request.rolls_back
+            }
             "22012" => request.statements.iter().any(|statement| matches!(statement, Statement::DivideByZero)),
             "42501" if message.ends_with("has been retired") => {
                 self.placements.iter().any(|placement| placement.is_retired(attempt.node.site))
@@ -219,14 +225,24 @@ impl Check<'_> {
         self.check_duplicates_were_there(&states, coverage)
     }
 
+    /// Where `request` may have run, if it was sent to `client`.
+    fn sites_for(&self, placement: &Placement, client: SiteId, request: &Request) -> Vec<SiteId> {
+        if request.is_forwarded {
+            return vec![placement.writers(placement.owner_of(request.site)).last().copied().unwrap_or(client)];
+        }
+        // A block goes after rows that its site lacks, since it may yet write them.
+        let is_lacking = || request.statements.iter().any(|it| !may_read(placement, client, request, it));
+        let goes = self.has_forwarding && request.style.is_interactive && !request.writes && is_lacking();
+        if goes { placement.sites().collect() } else { vec![client] }
+    }
+
     /// The answers and the effects of `request` under each placement that allows it.
     fn runs(&self, request: &Request, position: Position, model: &Model) -> Vec<(Vec<String>, Model)> {
         let mut runs = Vec::new();
         for client in BTreeSet::from_iter(request.attempts.iter().map(|attempt| attempt.node.site)) {
-            for placement in self.placements {
-                // It ran at the site that writes its receipt.
-                let owner = placement.writers(placement.owner_of(request.site)).last().filter(|_| request.is_forwarded);
-                let site = owner.copied().unwrap_or(client);
+            let places =
+                |&placement| self.sites_for(placement, client, request).into_iter().map(move |it| (placement, it));
+            for (placement, site) in self.placements.iter().flat_map(places) {
                 let mut model = model.clone();
                 // The heir may read at a position from before the loss, but not rows of which no copy was left.
                 if let Some((_, lost_site)) =

@@ -200,7 +200,8 @@ impl Simulation {
         let plans = self.mix.plans().chain(&self.retiring.plans);
         let placements = Vec::from_iter(plans.map(|plan| &plan.placement));
         let loss = remains.as_ref().map(|remains| (remains, lost_site));
-        Check { requests, receipts, outlasted_drops, placements: &placements, loss, schema: *schema }
+        let has_forwarding = self.mix.has_forwarding();
+        Check { requests, receipts, outlasted_drops, placements: &placements, has_forwarding, loss, schema: *schema }
             .all(&mut self.coverage)
     }
 
