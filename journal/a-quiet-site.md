@@ -36,6 +36,9 @@ changes to what travels between sites. **So these gained only 5%.** I had taken 
 
 **Nothing is slower, in a busy site or a quiet one.** Heartbeats still go every 50 ms, and a follower stands for election 350 to 600 ms after the last, or at once if the connection closes. A first booking finds nothing asleep that it needs.
 
+On real nodes with no load, the leader was paused twelve times in each build. The next led after 415 to 609 ms, with a median of 457, and at `f538d883` after 405 to 607, with 465. It was not timed under load, where the timers are the same.
+`verify` found no anomaly in 110 s of faults, and a cluster was upgraded under load from the real `9dc97aed`.
+
 Two things had to be kept for that:
 
 - **A follower's ticks keep their own phase.** It runs them late, when the heartbeat comes, but counts them as they fell due. Had it simply ticked at each heartbeat, both followers would have timed out in the same instant in one election of five, by calculation.
