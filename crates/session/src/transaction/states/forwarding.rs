@@ -159,6 +159,8 @@ impl AskingOwners {
             Outcome::Unknown if records => return State::Concluded(Conclusion::InDoubt),
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
             Outcome::Unknown => return refused_at(Some(site), Refusal::Unreachable(site)),
+            // Its client has written nothing there, and the two plans will soon agree.
+            Outcome::Refused(Refusal::NotAccepted) => return refused_at(Some(site), Refusal::Stopped(Stop::Retired)),
             Outcome::Refused(refusal) => return refused_at(Some(site), refusal),
         };
         let is_away = self.execution.transaction.route.away.is_some();
