@@ -82,7 +82,7 @@ One run each unless it says otherwise, on three cores of a machine at a load of 
   Its backlog goes through TCP's slow start and our own, and the clocks then take it back at half speed.
 - A line that suddenly gains well over 500 ms each way, or that gains only on the way *to* a port, is taken for lost until its first late ping or echo.
 - Over a round trip of 1 s every booking that reads the port's rows must ask it: [`slow_uplink_stops_plain_bookings`](bugs/slow_uplink_stops_plain_bookings.md).
-- At the onset of jitter, repair is over a fifth of the usual traffic for 10 s. Over 30 s it is a ninth, not counting a sixth more pings and packets.
+- At the onset of jitter, repair is over a fifth of the usual traffic for 10 s. Over 30 s it is a ninth, not counting a tenth more pings and packets.
 - A connection's patience is measured once, at its handshake. One that is open when its line becomes over a second longer is made again.
 - `tidemark fault` queues whole frames for its thin line, so there pings still wait behind a large message.
 - Still open: [`overloaded_site_gets_others_refused`](bugs/overloaded_site_gets_others_refused.md) and [`one_full_disk_stops_site`](bugs/one_full_disk_stops_site.md).

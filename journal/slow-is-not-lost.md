@@ -58,6 +58,7 @@ Real TCP, on three cores of a shared machine, with a debug build. One run each u
 | The same | 0%; 8.2 s | 5.6% | slices alone |
 | The same | 0%; 4.2 s | 0% | and compression |
 | 14 ports, the same beside 4 Mbit/s | 3.2% before, and 0% | 10%, and 0% | all |
+| 14 ports under `"carry"`: the slow port; the load; a minute's cut and a return at 10 Mbit/s | 0%, 0%, 0% | 0%, 0%; back in 3.2 s | all |
 | Six ports, 5 MB of random text beside 3 Mbit/s, from the top and from the bottom of the order | 0.1%, 0.2% | **over half, for 14 s** | all |
 
 Three idle ports, back with a round trip of 1.5 s: without the spacing, every write that began 12 s later committed, and with it every write from 8.5 to 9.5 s (three runs each).
@@ -71,7 +72,7 @@ The simulator's example `bad_lines`, with 400 ms of jitter for 30 s. No run had 
 | 20 | 8,894 | 3,345, 372, 212 | six bursts of search in place of 16 |
 | 100 | 62,978 | 18,051, 1,188, 1,189 | both |
 
-The other messages rose by a fifth meanwhile, and by a twentieth less once a gap that the line explains brought no extra ping. The 100 ports started 1 s after the last of their handshakes, which were spread over 10 s, and took their schema at the first try.
+The other messages at 100 ports rose by a fifth meanwhile, and by a tenth once a gap that the line explains brought no extra ping. The 100 ports started 1 s after the last of their handshakes, which were spread over 10 s, and took their schema at the first try.
 
 ## What went wrong
 

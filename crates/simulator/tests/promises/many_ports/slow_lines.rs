@@ -43,6 +43,42 @@ fn a_write_that_starts_well_into_a_cut_of_a_slow_line_is_refused_although_the_cu
     ports.cluster.finish().map(drop)
 }
 
+/// The first has three nodes, and more neighbours than it probes at once.
+fn nine_ports() -> Result<Ports, Violation> {
+    Ports::new(9, |mix| {
+        let mut spec = mix.plan.placement.spec().clone();
+        spec.sites[0].1 = 3;
+        std::sync::Arc::make_mut(&mut mix.plan).placement = Placement::new(spec);
+    })
+}
+
+#[test]
+fn among_many_neighbours_a_leader_that_loses_one_link_or_all_still_hands_over_within_three_seconds() -> Script {
+    for lost in [4..5, 1..9] {
+        let Ports { mut cluster, .. } = nine_ports()?;
+        let leader = cluster.leader(SiteId(0)).expect("it has one");
+        cluster.inject(Fault::CutLinks(vec![leader], lost.clone().map(|site| node_of(SiteId(site))).collect()))?;
+        let has_moved = |it: &Simulation| it.leader(SiteId(0)).is_some_and(|it| it != leader);
+        assert!(cluster.run_until(millis(3000), has_moved)?, "without {lost:?}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn among_many_neighbours_jitter_moves_no_lead_and_repair_stays_under_a_fifth_of_the_usual() -> Script {
+    let Ports { mut cluster, .. } = nine_ports()?;
+    let (start, elections) = (cluster.traffic(), cluster.elections());
+    cluster.run_for(millis(3000))?;
+    let calm = cluster.traffic();
+    cluster.inject(Fault::Jitter(millis(400)))?;
+    cluster.run_for(millis(30_000))?;
+    let (probes, usual) = (cluster.traffic().probes - calm.probes, 10 * (calm.messages - start.messages));
+    assert!(5 * probes < usual, "{probes} probes, and {usual} messages are usual");
+    assert_eq!(cluster.elections(), elections);
+    cluster.finish().map(drop)
+}
+
 fn messages_during_bookings(ports: &mut Ports) -> Result<(u64, Vec<Sent>), Violation> {
     let before = ports.cluster.traffic().messages;
     let sent = ports.send(2000, Ports::booking)?;
