@@ -51,13 +51,13 @@ mod tests {
             let mut warm_up = WarmUp::new(Duration::from_millis(millis));
             let mut count =
                 |round| (0..millis).filter(|it| warm_up.allows_write(Moment((round * millis + it) * 1000))).count();
-            [0, 1, 2, 3, 6].map(&mut count)
+            [0, 1, 2, 3, 4, 5].map(&mut count)
         };
         let counts = writes_per_round_trip(1500);
         assert!(
             counts.iter().zip([10, 14, 24, 40]).all(|(&count, window)| (window / 2..=window).contains(&count)),
             "{counts:?}"
         );
-        assert_eq!((counts[4], writes_per_round_trip(250)), (1500, [250; 5]));
+        assert_eq!((counts[5], writes_per_round_trip(250)), (1500, [250; 6]));
     }
 }
