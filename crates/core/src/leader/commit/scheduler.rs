@@ -205,7 +205,6 @@ impl Scheduler {
         if self.execution.long.has_site() {
             self.leases.allow_for_long_run(env.now);
         }
-        self.windows.is_loaded = env.pending.cadence.is_loaded;
         self.free_hostages(env);
         self.end_leases(env.now, env.pending);
         self.follow_choice(env);

@@ -11,9 +11,6 @@
 //! Only a few have passes at once, for each row and at each node, and none gets one that would not end in time. The rest have read
 //! nothing, so a window that closes wastes no work. If they keep finding no room, they are refused.
 //!
-//! A block that cannot end in time is still let in if no window would give it longer, since it may yet win at a later turn. But on a
-//! machine that is short of CPU, that work slows all the others down. There it waits for better times, and keeps no clock standing.
-//!
 //! This only delays and refuses. The replay at COMMIT and the three rules decide as for any other block.
 
 use std::collections::BTreeMap;
@@ -48,8 +45,6 @@ pub(in crate::leader) struct Windows {
     /// From a pass to its COMMIT, and from a deferred row's grant to the same.
     block_time: Estimate,
     row_time: Estimate,
-    /// Whether the leader's thread or its machine has no time to spare.
-    pub is_loaded: bool,
 }
 
 /// What a request for a window keeps while it waits.
@@ -94,15 +89,7 @@ impl WindowWanted {
 impl Windows {
     pub fn new(context: Arc<Context>) -> Self {
         let (block_time, row_time) = (Estimate(Duration::from_millis(10)), Estimate(Duration::from_millis(4)));
-        Self {
-            context,
-            passes: BTreeMap::new(),
-            rows: BTreeMap::new(),
-            nodes: BTreeMap::new(),
-            block_time,
-            row_time,
-            is_loaded: false,
-        }
+        Self { context, passes: BTreeMap::new(), rows: BTreeMap::new(), nodes: BTreeMap::new(), block_time, row_time }
     }
 
     /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`].
@@ -138,20 +125,12 @@ impl Windows {
         let ahead = self.crowds_for(&window.rows).map(|crowd| crowd.inside).max().unwrap_or(0);
         // No other window would give it longer, so a slow client and a far partner get their chance too.
         let has_all_of_it = ahead == 0 && it.began <= clock && window.held_back_at != Some(clock);
-        let is_worth_a_try = !self.is_in_vain(time_left) || self.nodes[&it.origin.member].inside == 0;
-        let fits =
-            has_all_of_it && is_worth_a_try || self.block_time.0.max(self.row_time.0 * (ahead as u32 + 1)) <= time_left;
+        let fits = has_all_of_it || self.block_time.0.max(self.row_time.0 * (ahead as u32 + 1)) <= time_left;
         if fits && self.has_room(it.origin.member, window) {
             return None;
         }
         window.held_back_at = Some(clock);
         Some(Blocker::Pass)
-    }
-
-    /// Whether the clock should not stand past its phase for a partner's mark. That would make its own partners' windows short, for
-    /// one that is no longer than a hold.
-    pub fn are_late_marks_in_vain(&self) -> bool {
-        self.is_in_vain(self.context.tuning.leases.overdue_hold_max)
     }
 
     /// Whether any block has a pass for one of `rows`.
@@ -217,10 +196,6 @@ impl Windows {
         }
         waiting.wake(Blocker::Pass);
         missed.len() as u64
-    }
-
-    fn is_in_vain(&self, time_left: Duration) -> bool {
-        self.is_loaded && self.block_time.0 > 2 * time_left
     }
 
     fn has_room(&self, member: u8, window: &WindowWanted) -> bool {

@@ -36,10 +36,7 @@ impl Scheduler {
         };
         self.early.fences.pass_row_on(taken.blocker, &mut self.transactions.waiting);
         // The late clock waits for a transaction only while other sites' rows are all that it lacks.
-        if taken.transaction.limit.is_none()
-            || taken.transaction.lane == Lane::Early
-            || self.forgoes_turn(env, &taken.transaction)
-        {
+        if taken.transaction.limit.is_none() || taken.transaction.lane == Lane::Early {
             self.late.turns.leave(&mut taken.transaction.turn);
         }
         if taken.transaction.limit.is_none() || taken.transaction.lane == Lane::Late {

@@ -23,14 +23,6 @@ impl Scheduler {
         self.windows.blocker(it, env.pending.frontier.clock(Lane::Late), time_left)
     }
 
-    /// Whether it asks for a window at this stop, and must do without if its partner's mark does not come before the next is due.
-    pub(super) fn forgoes_turn(&self, env: &Environment, it: &Transaction) -> bool {
-        it.window.is_some()
-            && it.turn == Some(env.pending.frontier.clock(Lane::Late))
-            && self.late.turns.is_alternating(env.time)
-            && self.windows.are_late_marks_in_vain()
-    }
-
     /// With one lane there are no windows, and the block only learns the position.
     pub(super) fn give_pass(&mut self, env: &Environment, it: &Transaction) -> Option<Box<RowGrant>> {
         let window = it.window.as_ref().filter(|_| env.clocks.late.is_some())?;

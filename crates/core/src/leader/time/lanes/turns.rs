@@ -102,11 +102,6 @@ impl Turns {
         self.due.contains_key(&clock)
     }
 
-    /// Whether a late clock stays at each stop for the whole phase.
-    pub fn is_alternating(&self, time: Tick) -> bool {
-        time < self.alternating_until
-    }
-
     /// [`Tick::MAX`] if there is none.
     pub fn first_due_after(&self, clock: Tick) -> Tick {
         self.due.range(clock.next()..).next().map_or(Tick::MAX, |(&stop, _)| stop)
@@ -115,7 +110,7 @@ impl Turns {
     /// How far a late clock at `clock` may move toward `target`. While turns are in demand it stays at each stop for the
     /// whole phase, so that a transaction that comes meanwhile can use the marks that are already here.
     pub fn bound(&self, time: Tick, clock: Tick, target: Tick) -> Tick {
-        let target = if self.is_alternating(time) { self.phases.last_stop(target) } else { target };
+        let target = if time < self.alternating_until { self.phases.last_stop(target) } else { target };
         self.first_due_after(clock).min(target)
     }
 
