@@ -382,6 +382,11 @@ impl Leases {
         !is_over || for_last_try == Some(true)
     }
 
+    /// The late clock has moved, so no lease has stopped it since it was asked for. Their COMMITs count from when they come.
+    pub fn note_late_step(&mut self) {
+        self.leases.values_mut().filter(|lease| lease.lane == Lane::Late).for_each(|lease| lease.stops_clock = false);
+    }
+
     /// Whether a request for a last try's lease must wait, since the late clock has yet to make up for the last.
     pub fn must_rest(&self, now: Moment, join: &Transaction) -> bool {
         join.lane == Lane::Late && join.is_last_try() && now < self.late_rests_until
@@ -498,8 +503,11 @@ fn has_any<'a>(reads: &Reads, mut keys: impl Iterator<Item = &'a Bytes>) -> bool
 mod tests {
     use tidemark_base::{LayoutId, Placement, PlacementSpec, TableId};
 
+    use tidemark_wire::message::{Forwarded, Origin};
+
     use super::*;
     use crate::context::testing::context_at;
+    use crate::{Queueing, Request};
 
     #[test]
     fn leases_on_free_rows_do_not_hold_the_clock_for_ever_by_overlapping() {
@@ -522,5 +530,25 @@ mod tests {
             leases.holds_early_clock(now, &frontier, Tick(1000), true)
         };
         assert_eq!((0..=250).step_by(10).take_while(is_held_at).last(), Some(60));
+    }
+
+    #[test]
+    fn a_commit_counts_from_the_request_for_its_lease_only_until_the_clock_has_moved() {
+        let placement = Placement::new(PlacementSpec { sites: [("A".into(), 1)].into(), ..PlacementSpec::default() });
+        let context = context_at("A", placement);
+        let (frontier, mut leases) = (Frontier::new(context.site, context.rank()), Leases::new(context));
+        let (locker, now) = (LockerId(1), Moment(0));
+        leases.protect(now, &frontier, locker, Vec::new(), Moment::MAX);
+        let lease = leases.leases.get_mut(&locker).unwrap();
+        (lease.lane, lease.is_retry, lease.stops_clock) = (Lane::Late, true, true);
+        lease.asked_at = Some(Arrival { moment: now, tick: Tick(0), clock: Tick(0) });
+        let request = Request { queueing: Some(Queueing::Leave(locker)), ..Request::default() };
+        let forwarded = Forwarded { sequence: 0, request, began: Tick(0), time_left: Duration::ZERO };
+        let origin = Origin { member: 0, incarnation: tidemark_consensus::Incarnation(0), sequence: 0 };
+        let mut commit = Transaction::new((now, Tick(0)), origin, forwarded, false);
+        leases.hand_over(now, locker, &mut commit);
+        assert!(leases.clock_stopped_at(&commit).is_some());
+        leases.note_late_step();
+        assert!(leases.clock_stopped_at(&commit).is_none());
     }
 }

@@ -28,6 +28,7 @@ impl Scheduler {
         let clock = env.pending.frontier.clock(Lane::Late);
         self.transactions.waiting.wake_late_clock(clock);
         if clock > before {
+            self.leases.note_late_step();
             self.tally.note_missed_windows(self.windows.close(env.now, &mut self.transactions.waiting));
         }
         // Other sites are waiting at their stops to hear that this one has got to its own.
