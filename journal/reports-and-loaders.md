@@ -32,6 +32,8 @@ ordinary compiled write for each clause, under the snapshot that row-by-row writ
 `CREATE TABLE` followed by `INSERT ... SELECT` is wrong if the new table hides one that the query names, further along the search path. So the query is compiled and run first.
 That also gave parameters and a `WITH` that writes.
 
+`SELECT INTO` was built and taken out again. Sessions and the audit log know DDL by its first word, so it would have changed the schema unlogged.
+
 ## Materialized views
 
 | option | why not, or why |

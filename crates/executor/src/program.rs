@@ -414,7 +414,8 @@ impl Statement {
 
     /// For one that does not compile, so that only its words can tell whether it would write.
     pub fn looks_like_write(&self) -> bool {
-        let is_verb = |word: &str| ["INSERT", "UPDATE", "DELETE"].iter().any(|verb| verb.eq_ignore_ascii_case(word));
+        let is_verb =
+            |word: &str| ["INSERT", "UPDATE", "DELETE", "MERGE"].iter().any(|verb| verb.eq_ignore_ascii_case(word));
         let mut words = self.text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
         self.is_write()
             || self.starts_with(&["CALL"]).is_some()
@@ -427,7 +428,7 @@ impl Statement {
     }
 
     pub fn changes_schema(&self) -> bool {
-        self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE", "TRUNCATE", "COMMENT"]).is_some()
+        self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE", "TRUNCATE", "COMMENT", "REFRESH"]).is_some()
     }
 
     /// Whether it selects one constant and nothing else, as a pool does to test a connection.
@@ -447,7 +448,7 @@ impl Statement {
 
     /// Whether its first word shows that it writes. If not it still may, through a function or `FOR UPDATE`.
     pub fn is_write(&self) -> bool {
-        self.starts_with(&["INSERT", "UPDATE", "DELETE", "COPY"]).is_some() || self.changes_schema()
+        self.starts_with(&["INSERT", "UPDATE", "DELETE", "MERGE", "COPY"]).is_some() || self.changes_schema()
     }
 
     pub fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {

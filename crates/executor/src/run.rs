@@ -174,8 +174,9 @@ impl Run<'_> {
         // PostgreSQL refuses these even if they would change no row. The engine refuses a part of `tidemark each`, once it has judged it.
         if call.read_only
             && changed(call.settings.as_deref(), WRITE_OWNERS).is_none()
-            && let Some(verb) =
-                call.statement.starts_with(&["INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER", "TRUNCATE"])
+            && let Some(verb) = call
+                .statement
+                .starts_with(&["INSERT", "UPDATE", "DELETE", "MERGE", "CREATE", "DROP", "ALTER", "TRUNCATE"])
         {
             return Err(errors::read_only(verb).into());
         }

@@ -17,7 +17,7 @@ pub const LOCK_TABLE: &str = "lock\0";
 pub enum Statement {
     Data(Data),
     Schema(Schema),
-    /// `CREATE TABLE AS` or `SELECT INTO`.
+    /// `CREATE TABLE AS`.
     CreateFrom {
         table: super::schema_tree::DerivedTable,
         query: Data,

@@ -1,4 +1,4 @@
-//! Lowers the statements that fill a table from a query: `CREATE TABLE AS`, `SELECT INTO`, and those of materialized views.
+//! Lowers the statements that fill a table from a query: `CREATE TABLE AS`, and those of materialized views.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, ObjectType, OnCommitAction};
@@ -33,18 +33,6 @@ impl Lowering<'_> {
             widths: self.view_widths(&widths)?,
         };
         Ok(Statement::Schema(Schema::CreateMaterializedView(view, table)))
-    }
-
-    /// None unless the query has `INTO`, which in a `UNION` is in the first branch.
-    pub fn select_into(self, written: &pg::SelectStmt) -> Checked<Option<Statement>> {
-        let mut first = written;
-        while let Some(left) = &first.larg {
-            first = left;
-        }
-        let Some(into) = &first.into_clause else { return Ok(None) };
-        let table = self.derived_table(into, false)?;
-        let query = Lowering { into: Some(into), ..self }.whole_query(written)?;
-        Ok(Some(Statement::CreateFrom { table, query }))
     }
 
     fn derived_table(self, written: &pg::IntoClause, if_not_exists: bool) -> Checked<DerivedTable> {

@@ -58,8 +58,6 @@ struct Lowering<'text> {
     text: &'text str,
     literals: &'text Literals<'text>,
     depth: usize,
-    /// The clause that makes the statement a `SELECT INTO`. Any other is refused.
-    into: Option<&'text pg::IntoClause>,
     /// Where each bare name has stood in a `FROM` so far.
     tables: &'text RefCell<BTreeMap<String, BTreeSet<i32>>>,
 }
@@ -81,7 +79,7 @@ pub fn parse_statement(text: &str) -> Checked<Statement> {
 
 pub fn parse_whole(text: &str) -> Checked<Statement> {
     shape::with_tree(text, |tree, literals| {
-        Lowering { text, literals, depth: 0, into: None, tables: &RefCell::default() }.statement(tree)
+        Lowering { text, literals, depth: 0, tables: &RefCell::default() }.statement(tree)
     })
 }
 
@@ -101,7 +99,7 @@ pub fn parse_once(text: &str) -> Checked<Statement> {
 /// A statement that a session may run by itself.
 pub fn parse_command(text: &str) -> Checked<Command> {
     shape::with_tree(text, |tree, literals| {
-        Lowering { text, literals, depth: 0, into: None, tables: &RefCell::default() }.command(tree)
+        Lowering { text, literals, depth: 0, tables: &RefCell::default() }.command(tree)
     })
 }
 
@@ -135,7 +133,7 @@ pub fn lone_expression(mut select: Box<Select>) -> Result<Expr, Box<Select>> {
 
 fn lower_once<T>(text: &str, grammar: Grammar, lower: impl FnOnce(Lowering, &NodeEnum) -> Checked<T>) -> Checked<T> {
     parser::parse(text, grammar, |tree| {
-        lower(Lowering { text, literals: &Literals::none(), depth: 0, into: None, tables: &RefCell::default() }, &tree)
+        lower(Lowering { text, literals: &Literals::none(), depth: 0, tables: &RefCell::default() }, &tree)
     })
 }
 

@@ -126,8 +126,7 @@ impl Lowering<'_> {
             window_clause, values_lists, sort_clause, limit_offset, limit_count, locking_clause, with_clause, all, larg,
             rarg, group_distinct, op: _, limit_option: _,
         } = written;
-        let is_stray = into_clause.as_deref().is_some_and(|it| !self.into.is_some_and(|own| std::ptr::eq(own, it)));
-        refuse(&[(is_stray, "SELECT INTO a table here")], "Send it as a statement of its own.")?;
+        refuse(&[(into_clause.is_some(), "SELECT INTO a table")], "Write CREATE TABLE ... AS.")?;
         refuse(&[(written.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES")], "Write ONLY.")?;
         let operator = match written.op() {
             SetOperation::SetopUnion => Some(SetOperator::Union),

@@ -28,7 +28,6 @@ impl Lowering<'_> {
             NodeEnum::AlterSeqStmt(alter) => Statement::Schema(self.alter_sequence(alter)?),
             NodeEnum::ViewStmt(create) => Statement::Schema(self.create_view(create)?),
             NodeEnum::CreateTableAsStmt(create) => self.create_from(create)?,
-            NodeEnum::SelectStmt(select) if let Some(create) = self.select_into(select)? => create,
             NodeEnum::RefreshMatViewStmt(refresh) => super::derived::refresh(refresh)?,
             NodeEnum::LockStmt(lock) => Statement::Lock(objects::lock(lock)?),
             NodeEnum::CreateExtensionStmt(create) => Statement::Schema(self.create_extension(create)?),
