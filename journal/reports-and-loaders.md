@@ -52,15 +52,21 @@ those that lock exclude each other and nobody else pays. Shared and exclusive ke
 
 `uuid-ossp` is ten SQL functions that carry its name, so defaults, grants and `DROP ... CASCADE` treat them as any others.
 
-## What is left
-
-**Temporary tables**, which dbt's incremental models need. Three designs were weighed, and none is built.
+## Temporary tables
 
 | option | why not, or why |
 | --- | --- |
 | Ordinary tables in a hidden schema | Each would need an administrator and every site. |
 | Rows that the session keeps, and sends with each program | Nothing to clean up, but every write would carry all of them to the leader, so a loader is quadratic. |
-| The executor's guard maps their catalog entries and rows into one private fragment of the site, behind the session's id | The likely one. The core sees no new table, and a failover keeps them. It needs a lease to sweep up after a dead node, as advisory locks have, and indexes that are built inline. |
+| Tables with serials that the site gives out | The core keeps state for each fragment, and backups and retirements would meet tables with no name. |
+| The executor's guard puts their catalog entries and rows behind a prefix, in one private fragment | Chosen. The core sees no new table. |
+
+I first expected to need a lease and a sweeper. Advisory locks have both, so the prefix is the key of a lock that the session holds. A disconnection, `DISCARD ALL` and a dead
+node then need no code of their own, and a session whose rows were swept cannot commit. The price is a commit every two seconds while a session has a room.
+
+A role with limited rights gets none: its table could stand in for one that a definer function names.
+
+## What is left
 
 **Airflow's first `db migrate` gets `40001`.** One block asks the catalog whether a table exists, is told no, and later reads that table, which another connection has made meanwhile.
 No serial order has both answers. PostgreSQL allows it because its catalog is outside the serial order, so passing needs that same exception in the promise.

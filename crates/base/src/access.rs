@@ -94,6 +94,11 @@ pub trait Access: ClusterView {
         Ok(())
     }
 
+    /// Whether the session has room for temporary tables. Only then may their keys be written.
+    fn has_temporary_tables(&self) -> bool {
+        false
+    }
+
     /// Whether the caller may be shown what is kept of roles' passwords, as for a backup.
     fn may_see_verifiers(&self) -> bool {
         false

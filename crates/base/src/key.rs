@@ -24,6 +24,13 @@ impl TableId {
     /// among the rows that a transaction is promised.
     pub const INDEX: u32 = 1 << 30;
 
+    /// Set in the serial of a temporary table. That is a session's own name for it, which the executor puts behind a prefix.
+    pub const TEMPORARY: u32 = 1 << 29;
+
+    pub fn is_temporary(self) -> bool {
+        self.serial & Self::TEMPORARY != 0 && self.layout == LayoutId::PRIVATE
+    }
+
     pub fn is_index(self) -> bool {
         self.serial & Self::INDEX != 0
     }

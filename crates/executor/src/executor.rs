@@ -8,6 +8,7 @@ use tidemark_value::Context;
 
 use crate::audit::{Audit, Auditor};
 use crate::forwarded::{self, CertificatePolicy};
+use crate::guard::Guard;
 use crate::program::{Destinations, encode};
 use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, rights_of};
 
@@ -179,7 +180,11 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
                 .map_or(Ok(()), |holder| advisory::require_holder(holder, &program.held_locks, access))?;
             let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
             let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
-            zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))
+            zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))?;
+            let Some(call) = program.calls.last().filter(|call| program.room().is_some() && !call.read_only) else {
+                return Ok(());
+            };
+            run.engine.end_transaction(&mut Guard::new(access, call, run.rights, false).in_room(program.room()))
         };
         report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
     }

@@ -1,5 +1,5 @@
 //! Stands between one call and the store: enforces READ ONLY and the role's rights, notes which rows were read, and
-//! marks where the SQL layer ends, for the sake of panics.
+//! marks where the SQL layer ends, for the sake of panics. It also puts the keys of temporary tables in their session's [`Room`].
 //!
 //! The notes only serve to queue for rows, and to name the row in a `40001`. Whether a transaction commits never depends on them.
 
@@ -13,6 +13,7 @@ use tidemark_base::{
     PackedPage, Packing, Page, Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
     TableId, adapter,
 };
+use tidemark_sql::temporary::Room;
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
 
@@ -47,6 +48,7 @@ pub struct Guard<'a> {
     pub rows_written: u64,
     notes: Option<Notes>,
     stopwatch: Option<Stopwatch>,
+    room: Option<Room>,
 }
 
 /// Which rows one call came upon, up to a limit.
@@ -86,7 +88,41 @@ impl<'a> Guard<'a> {
             rows_written: 0,
             notes: None,
             stopwatch: None,
+            room: None,
         }
+    }
+
+    pub fn in_room(self, room: Option<Room>) -> Self {
+        Self { room, ..self }
+    }
+
+    /// For a key of a temporary table. Without a room there is none.
+    #[cold]
+    fn get_temporary(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
+        let key = self.room.map(|room| room.stored(key, self.inner));
+        key.map_or(Ok(None), |key| in_storage(|| self.inner.get(&key)))
+    }
+
+    #[cold]
+    fn scan_temporary<T>(
+        &mut self,
+        span: &Span,
+        scan: impl FnOnce(&mut dyn Access, &Span) -> Result<Page<(Bytes, T)>, Stop>,
+    ) -> Result<Page<(Bytes, T)>, Stop> {
+        let Some(room) = self.room else { return Ok(Page { rows: Vec::new(), is_full: false }) };
+        let span = room.stored_span(span, self.inner);
+        let mut page = in_storage(|| scan(self.inner, &span))?;
+        page.rows.iter_mut().for_each(|(key, _)| *key = room.own(key).expect("it is in the span"));
+        Ok(page)
+    }
+
+    /// For a key that is to be written.
+    #[inline]
+    fn stored(&self, key: Bytes) -> Bytes {
+        if !is_temporary(&key) {
+            return key;
+        }
+        self.room.expect("no temporary table is made or found without a room").stored(&key, self.inner)
     }
 
     pub fn keep_notes(&mut self) {
@@ -206,18 +242,27 @@ impl ClusterView for Guard<'_> {
 
 impl Access for Guard<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
+        if is_temporary(key) {
+            return self.get_temporary(key);
+        }
         let row = in_storage(|| self.inner.get(key))?;
         self.note(key, row.as_ref());
         Ok(row)
     }
 
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
+        if is_temporary(&span.start) {
+            return self.scan_temporary(span, |inner, span| inner.scan(span, direction, limit));
+        }
         let page = in_storage(|| self.inner.scan(span, direction, limit))?;
         page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
         Ok(page)
     }
 
     fn get_summary(&mut self, key: &[u8], summary: &Summary) -> Result<Option<Row>, Stop> {
+        if is_temporary(key) {
+            return self.get_temporary(key);
+        }
         let row = in_storage(|| self.inner.get_summary(key, summary))?;
         self.note(key, row.as_ref());
         Ok(row)
@@ -230,6 +275,9 @@ impl Access for Guard<'_> {
         limit: usize,
         summary: &Summary,
     ) -> Result<Page<(Bytes, Row)>, Stop> {
+        if is_temporary(&span.start) {
+            return self.scan(span, direction, limit);
+        }
         let page = in_storage(|| self.inner.scan_summaries(span, direction, limit, summary))?;
         page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
         Ok(page)
@@ -270,10 +318,16 @@ impl Access for Guard<'_> {
     }
 
     fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        if is_temporary(key) {
+            return Ok(self.get_temporary(key)?.map(|row| row.value));
+        }
         in_storage(|| self.inner.peek(key))
     }
 
     fn peek_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
+        if is_temporary(&span.start) {
+            return self.scan_temporary(span, |inner, span| inner.peek_page(span, direction, limit));
+        }
         in_storage(|| self.inner.peek_page(span, direction, limit))
     }
 
@@ -282,6 +336,9 @@ impl Access for Guard<'_> {
     }
 
     fn note_for_update(&mut self, key: &[u8], indexes: &mut dyn Iterator<Item = TableId>) {
+        if is_temporary(key) {
+            return;
+        }
         self.inner.note_for_update(key, indexes);
         if let Some(Notes { for_update, .. }) = &mut self.notes
             && for_update.len() < READS_MAX
@@ -294,28 +351,38 @@ impl Access for Guard<'_> {
         if self.read_only || !self.rights.may_write() { Err(Stop::ReadOnly) } else { Ok(()) }
     }
 
+    fn has_temporary_tables(&self) -> bool {
+        self.room.is_some()
+    }
+
     fn may_see_verifiers(&self) -> bool {
         self.rights.may_administer()
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        let key = self.stored(key);
         in_storage(|| self.writable_at(&key)?.put(key, value))
     }
 
     fn put_moved(&mut self, key: Bytes, value: Bytes, version: u64) -> Result<u64, Stop> {
+        let key = self.stored(key);
         in_storage(|| self.writable_at(&key)?.put_moved(key, value, version))
     }
 
     fn put_given(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        let key = self.stored(key);
         in_storage(|| self.writable_at(&key)?.put_given(key, value))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
+        let key = self.stored(key);
         in_storage(|| self.writable_at(&key)?.delete(key))
     }
 
     fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
-        self.inner.spell_key(key, old, new);
+        if !is_temporary(&key) {
+            self.inner.spell_key(key, old, new);
+        }
     }
 
     fn scratch(&mut self) -> &mut Scratch {
@@ -335,7 +402,8 @@ impl Access for Guard<'_> {
     }
 
     fn has_written(&self, key: &[u8]) -> bool {
-        in_storage(|| self.inner.has_written(key))
+        let stored = self.room.filter(|_| is_temporary(key)).map(|room| room.stored(key, self.inner));
+        in_storage(|| self.inner.has_written(stored.as_deref().unwrap_or(key)))
     }
 
     fn first_deleted(&self, span: &Span) -> Option<Bytes> {
@@ -403,4 +471,9 @@ impl Access for Guard<'_> {
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
         in_storage(|| self.inner.hold(bytes))
     }
+}
+
+#[inline]
+fn is_temporary(key: &[u8]) -> bool {
+    Fragment::of(key).table.is_temporary()
 }

@@ -14,6 +14,7 @@ use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::counters::Shown;
+use tidemark_sql::temporary::Room;
 use tidemark_sql::{
     Column, CopyOptions, CountersSeen, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
     Shortfall, Spool, Supply, Tag, Validation, ValidationStep,
@@ -328,6 +329,12 @@ pub struct Answer {
 }
 
 impl Program {
+    /// Where its session keeps its temporary tables.
+    #[inline]
+    pub fn room(&self) -> Option<Room> {
+        Room::among(&self.held_locks)
+    }
+
     pub fn empty() -> Self {
         Self {
             now: Timestamp::from_unix_micros(0),

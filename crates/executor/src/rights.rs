@@ -63,6 +63,10 @@ pub fn grantee_of(
 pub fn check(statement: &Statement, rights: Rights) -> Result<(), SqlError> {
     match rights.level {
         Group::Administrator => Ok(()),
+        // These may be for a temporary table, which only the engine can tell.
+        Group::Writer if !rights.is_limited && statement.starts_with(&["CREATE", "DROP", "TRUNCATE"]).is_some() => {
+            Ok(())
+        }
         _ if statement.changes_schema() => Err(denied(Group::Administrator)),
         Group::Reader if statement.is_write() => Err(denied(Group::Writer)),
         _ => Ok(()),

@@ -57,7 +57,7 @@ impl Run<'_> {
             self.allow_mending(call, access)?;
             // The call before may have ended in a panic.
             access.fence_catalog_writes(true);
-            let mut guard = self.guard(call, access);
+            let mut guard = self.guard(call, access).in_room(program.room());
             let mut guesses = call.guesses.clone();
             let caller = self.caller(program, call, grantee.as_ref(), &mut guesses);
             let result = as_call(call, || self.call(call, index, caller, &mut draws, &mut context, &mut guard));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
 use tidemark_core::{Freshness, ReadRequest, SchemaVersion, Snapshot, Step, View};
 use tidemark_executor::{End, Guard, Identity, Program, Statement, catch_panic, rights_of};
+use tidemark_sql::temporary::Room;
 use tidemark_sql::{Command, Description, Error, spend_on_statement, split_paying};
 use tidemark_value::Result;
 
@@ -24,6 +25,7 @@ pub struct Describe {
     pub statement: Arc<Statement>,
     pub identity: Option<Arc<Identity>>,
     pub search_path: Option<String>,
+    pub room: Option<Room>,
     /// None is the founder.
     pub role: Option<String>,
     /// The open transaction's own DDL, which the statement must see.
@@ -45,6 +47,7 @@ pub struct Draft {
     calls: usize,
     /// The committed schema that they ran on.
     base: SchemaVersion,
+    room: Option<Room>,
 }
 
 impl Draft {
@@ -112,19 +115,24 @@ impl Job for Describe {
         }
         let Attempt { view, now, budget, .. } = *attempt;
         let (runs_at, request) = (self.runs_at, self.request);
-        if let Some(calls) = self.schema_changes.as_ref().map(|program| program.calls.len()) {
+        if let Some(Program { calls, held_locks, .. }) = &mut self.schema_changes {
+            // They may make the session's first temporary table.
+            *held_locks = vec![self.room.map_or(Room::WANTED, Room::lock)];
+            let (calls, room) = (calls.len(), Room::among(held_locks));
+            self.room = room;
             // A snapshot of its own, so that a transaction that is still in one piece stays so.
-            let (mut snapshot, mut from) = match self.draft.take().filter(|draft| draft.is_current(view, request)) {
-                Some(draft) => (draft.snapshot, draft.calls),
-                None => (Box::new(Snapshot::new(attempt.with_workload(request), true)), 0),
-            };
+            let (mut snapshot, mut from) =
+                match self.draft.take().filter(|it| it.room == room && it.is_current(view, request)) {
+                    Some(draft) => (draft.snapshot, draft.calls),
+                    None => (Box::new(Snapshot::new(attempt.with_workload(request), true)), 0),
+                };
             loop {
                 match snapshot.run(view, now, budget, &mut |access| self.describe(attempt, from, access)) {
                     Step::Done(found) => {
                         let receipt = Receipt::of_read(&snapshot.answer(view));
                         let is_kept = !self.has_schema_change_failed && snapshot.footprint() <= Draft::BYTES_MAX;
                         let base = view.schema_version(receipt.position).filter(|_| is_kept);
-                        self.draft = base.map(|base| Draft { snapshot, calls, base });
+                        self.draft = base.map(|base| Draft { snapshot, calls, base, room });
                         return Progress::Done((found, receipt));
                     }
                     Step::Replay => from = 0,
@@ -166,6 +174,6 @@ impl Describe {
         }
         attempt.shared.executor.engine.set_search_path(self.search_path.as_deref(), self.role.as_deref(), access)?;
         let (engine, Statement { text, parameters, .. }) = (&attempt.shared.executor.engine, &*self.statement);
-        Error::apart(catch_panic(|| engine.describe(text, parameters, &mut Guard::reading(access))))
+        Error::apart(catch_panic(|| engine.describe(text, parameters, &mut Guard::reading(access).in_room(self.room))))
     }
 }

@@ -10,6 +10,7 @@ use tidemark_base::{Position, Tick, encoding};
 use tidemark_core::Outcome;
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_sql::advisory::{Claim, ClaimResult, Holding, Lock, LockCall, locks_lost};
+use tidemark_sql::temporary::Room;
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::job::TimeLimit;
@@ -92,7 +93,21 @@ impl<Repetition> Locks<Repetition> {
 
     /// Those that an unlock can release.
     fn for_session(&mut self) -> impl Iterator<Item = &mut Hold> {
-        self.holds.iter_mut().rev().filter(|hold| !hold.is_for_transaction && hold.released_by.is_none())
+        self.holds
+            .iter_mut()
+            .rev()
+            .filter(|hold| !hold.is_for_transaction && hold.released_by.is_none() && Room::of(hold.lock).is_none())
+    }
+
+    /// Where the session keeps its temporary tables, if it has made any.
+    #[inline]
+    pub fn room(&self) -> Option<Room> {
+        self.holds.iter().find_map(|hold| Room::of(hold.lock))
+    }
+
+    /// Its temporary tables go with that.
+    pub fn release_room(&mut self) {
+        self.release_if(|hold| Room::of(hold.lock).is_some());
     }
 
     pub fn end_transaction(&mut self) {
@@ -156,6 +171,7 @@ impl<H: Host> Runner<H> {
         let LockDemand { index, call, request, .. } = demand;
         let has_succeeded = match call {
             LockCall::Take { lock, is_for_transaction, waits } => {
+                let lock = if lock == Room::WANTED { Room::new_lock(self.host.random()) } else { lock };
                 let mut overlaps = false;
                 let taken_at = match self.take_lock(lock, waits, demand, *limit, &mut overlaps).await {
                     // Neither an error nor `false` may pass for the outcome of a request that can still commit.

@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Direction, Fragment, LayoutId, TableId, Tick, encoding};
+use tidemark_base::{Access, Direction, Fragment, LayoutId, Row, TableId, Tick, encoding};
 
 use crate::catalog;
 use crate::error::{Result, SqlError, fail, sqlstate};
+use crate::temporary::{self, Room};
 
 const TERM: Duration = Duration::from_secs(15);
 const PAGE_ROWS: usize = 256;
@@ -165,6 +166,7 @@ impl Claim {
         let lease_key = lease_key(&key);
         let stored = valid_holding(&key, access)?;
         holding.keepers_turn = turn_as_keeper(access);
+        let had_room = stored.as_ref().and_then(|stored| Room::among(&stored.held));
         let lease = access.get(&lease_key)?.map(|row| decode(&row.value)).transpose()?;
         match lease.as_ref().or(stored.as_ref()).filter(|_| stored.is_some()) {
             None if !holding.held.is_empty() => return Ok(ClaimResult::Lost),
@@ -201,19 +203,17 @@ impl Claim {
             access.delete(key)?;
             access.delete(lease_key)?;
         }
+        if Room::among(&holding.held) != had_room {
+            let rows = all_rows(access)?;
+            let holdings = rows.values().map(|row| decode(&row.value)).collect::<Result<Vec<_>>>()?;
+            temporary::sweep(&holdings.iter().filter_map(|it| Room::among(&it.held)).collect(), access)?;
+        }
         Ok(result)
     }
 
     /// Deletes the rows that have run out and are in the way, and those that ran out long ago.
     fn living_others(&self, own: &Bytes, wanted: Lock, access: &mut dyn Access) -> Result<Holdings> {
-        let (mut rows, mut span) = (BTreeMap::new(), Fragment::of(own).span());
-        loop {
-            let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
-            rows.extend(page.rows.iter().cloned());
-            if !page.advance(&mut span, Direction::Forward) {
-                break;
-            }
-        }
+        let rows = all_rows(access)?;
         let mut others = Holdings::new();
         for (key, row) in rows.iter().filter(|(key, _)| *key != own) {
             let (other, lease_key) = (decode(&row.value)?, lease_key(key));
@@ -250,6 +250,19 @@ impl Holding {
         }
         false
     }
+}
+
+/// The holdings and leases of the whole site.
+fn all_rows(access: &mut dyn Access) -> Result<BTreeMap<Bytes, Row>> {
+    let (mut rows, mut span) = (BTreeMap::new(), Fragment::of(&holder_key(0, access)).span());
+    loop {
+        let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
+        rows.extend(page.rows.iter().cloned());
+        if !page.advance(&mut span, Direction::Forward) {
+            break;
+        }
+    }
+    Ok(rows)
 }
 
 /// Fails unless the session still has these `locks`. It may have released one since it gave the write up as in doubt.

@@ -210,6 +210,12 @@ impl Engine {
         self.execute_portal("SET CONSTRAINTS ALL IMMEDIATE", &[], &[], caller, context, access).map(drop)
     }
 
+    /// Empties and drops the temporary tables that ask for that at a commit.
+    #[inline]
+    pub fn end_transaction(&self, access: &mut dyn Access) -> Result {
+        if access.has_temporary_tables() { crate::ddl::temporary::end_transaction(access) } else { Ok(()) }
+    }
+
     /// The tables, and what each function may do, with those that it calls. This reads only the catalog.
     pub fn catalog_uses(&self, access: &mut dyn Access) -> Result<CatalogUses> {
         let all_tables = Catalog::new(access).tables()?;

@@ -47,6 +47,7 @@ pub mod statistics;
 mod survey;
 mod syntax;
 mod system;
+pub mod temporary;
 mod validation;
 mod waited_read;
 

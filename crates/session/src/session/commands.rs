@@ -208,7 +208,14 @@ impl<H: Host> Session<H> {
                 self.runner.last_values.discard();
                 "DISCARD SEQUENCES"
             }
-            Discard::Temp => "DISCARD TEMP",
+            Discard::Temp => {
+                let is_in_block = self.block.status != BlockStatus::None || self.block.transaction.is_some();
+                if is_in_block && self.runner.locks.room().is_some() {
+                    return Err(SqlError::unsupported("DISCARD TEMP in a transaction block", "Use DROP TABLE."));
+                }
+                self.runner.locks.release_room();
+                "DISCARD TEMP"
+            }
         })
     }
 

@@ -387,6 +387,7 @@ impl<H: Host> Session<H> {
             statement,
             identity: self.runner.identity.clone(),
             search_path: self.settings.search_path().map(str::to_owned),
+            room: self.runner.locks.room(),
             role: self.runner.identity.as_ref().map(|identity| identity.name.clone()),
             request: ReadRequest {
                 began,

@@ -385,7 +385,8 @@ impl<H: Host> Session<H> {
         let is_utility = call.statement.changes_schema()
             || call.statement.starts_with(&["DO", "SET", "ANALYZE", "VACUUM"]).is_some();
         transaction.add(call, self.exchange.arrived, &self.settings)?;
-        transaction.known = known.cloned();
+        // What other connections have found may not hold among temporary tables.
+        transaction.known = known.filter(|_| self.runner.locks.room().is_none()).cloned();
         let savepoints = self.block.savepoints.state();
         let checkpoint = Checkpoint {
             block: self.block.status,
@@ -450,6 +451,7 @@ impl<H: Host> Session<H> {
             let describe = || {
                 let role = self.runner.identity.as_ref().map(|identity| identity.name.as_str());
                 engine.set_search_path(self.settings.search_path(), role, access)?;
+                let access = &mut tidemark_executor::Guard::reading(access).in_room(self.runner.locks.room());
                 engine.describe(&statement.text, &statement.parameters, access)
             };
             catch_panic(describe).ok()

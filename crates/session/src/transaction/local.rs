@@ -12,6 +12,7 @@ use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, View};
 use tidemark_executor::{
     Answer, Call, End, Guard, Identity, Report, Run, Statement, catch_panic, errors, grantee_of, rights_of,
 };
+use tidemark_sql::temporary::Room;
 use tidemark_sql::{Error, Group, Rights, Tag};
 use tidemark_value::{SqlError, sqlstate};
 
@@ -51,6 +52,7 @@ pub struct Classify {
     pub identity: Option<Arc<Identity>>,
     pub statements: Vec<Arc<Statement>>,
     pub search_path: Option<String>,
+    pub room: Option<Room>,
     pub request: ReadRequest,
 }
 
@@ -88,8 +90,13 @@ impl Transaction {
         }
         let statements = || self.possible_writes().filter(|_| may_leave && !self.has_written());
         let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
-        let (found, receipt) =
-            done!(classify(self.program.identity.as_deref(), self.search_path(), statements, newest, attempt));
+        let (found, receipt) = done!(classify(
+            self.program.identity.as_deref(),
+            (self.search_path(), self.program.room()),
+            statements,
+            newest,
+            attempt
+        ));
         let rights = match found.rights {
             Ok(rights) => rights,
             Err(_) if !has_caught_up => return Progress::Done(LocalResult::MayBeOutOfDate),
@@ -134,7 +141,7 @@ impl Transaction {
     /// Whether its role and its mode allow that. False too if a quick look cannot tell.
     pub(super) fn may_go_on_to_write(&self, attempt: &Attempt) -> bool {
         let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
-        let found = classify(self.program.identity.as_deref(), None, std::iter::empty, newest, attempt);
+        let found = classify(self.program.identity.as_deref(), (None, None), std::iter::empty, newest, attempt);
         self.possible_writes().next().is_some()
             && matches!(found, Progress::Done((Classification { rights: Ok(rights), .. }, _)) if rights.may_write())
     }
@@ -239,7 +246,7 @@ impl Transaction {
                     let newest =
                         ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
                     let (identity, statements) = (self.program.identity.as_deref(), || [&call.statement].into_iter());
-                    match classify(identity, call.search_path(), statements, newest, attempt) {
+                    match classify(identity, (call.search_path(), self.program.room()), statements, newest, attempt) {
                         Progress::Done((found, _)) => found.can_write == Ok(true),
                         _ => true,
                     }
@@ -280,7 +287,7 @@ impl Job for Classify {
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Position> {
         let (_, receipt) = done!(classify(
             self.identity.as_deref(),
-            self.search_path.as_deref(),
+            (self.search_path.as_deref(), self.room),
             || self.statements.iter(),
             self.request,
             attempt
@@ -297,7 +304,7 @@ pub fn is_missing_name(error: &SqlError) -> bool {
 /// There is no receipt if it needed no read, as for the founder's statements inside a block.
 fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     identity: Option<&Identity>,
-    search_path: Option<&str>,
+    (search_path, room): (Option<&str>, Option<Room>),
     statements: impl Fn() -> Statements,
     request: ReadRequest,
     attempt: &Attempt,
@@ -320,7 +327,7 @@ fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
         let rights = Error::apart(rights_of(identity, access))?;
         let grantee = rights.clone().map_or(Ok(None), |rights| grantee_of(identity, rights, access));
         let grantee = Error::apart(grantee)?.ok().flatten();
-        let (access, mut draws) = (&mut Guard::reading(access), false);
+        let (access, mut draws) = (&mut Guard::reading(access).in_room(room), false);
         engine.set_search_path(search_path, identity.map(|identity| identity.name.as_str()), access)?;
         for Statement { text, parameters, .. } in to_compile().map(|statement| &**statement) {
             let description = Error::apart(catch_panic(|| {

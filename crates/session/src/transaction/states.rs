@@ -2,6 +2,7 @@
 //! parent module has the diagram.
 
 mod confirming;
+mod drawing;
 mod forwarding;
 mod window;
 
@@ -11,12 +12,11 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, Stop, encoding};
 use tidemark_core::{Finished, Outcome, ReadRequest, Refusal, Request, RowUses, Wait};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
-use tidemark_sql::activity::{Errand, ErrandsDone};
-use tidemark_sql::advisory::{Lock, LockCall};
-use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
+use tidemark_sql::{Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 pub use self::confirming::Confirming;
+pub use self::drawing::Drawing;
 use self::forwarding::AskingOwners;
 pub use self::window::AwaitingWindow;
 pub(super) use self::window::Pass;
@@ -27,8 +27,6 @@ use super::refresh::{Refresh, Refreshed};
 use super::retry_hint::Remedy;
 use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transaction};
 use crate::job::{Attempt, Job, Progress};
-use crate::locks::{LockDemand, LockResult};
-use crate::sequences::Drawn;
 use crate::validation::Verdicts;
 use crate::{Submission, errors, request_for};
 
@@ -82,13 +80,6 @@ pub struct Queueing {
 pub struct Refreshing {
     execution: Execution,
     run: FinishedRun,
-}
-
-/// It needs values of sequences, or the result of an advisory lock, and runs again once it has them.
-pub struct Drawing {
-    execution: Execution,
-    shortfalls: Shortfalls,
-    pub demands: Vec<Demand>,
 }
 
 /// It adds a unique index, and waits for every site to validate its own rows. It then runs again.
@@ -230,6 +221,7 @@ impl CatchingUp {
             identity: transaction.program.identity.clone(),
             statements: transaction.possible_writes().cloned().collect(),
             search_path: transaction.search_path().map(str::to_owned),
+            room: transaction.program.room(),
             request: crate::describe::at_the_present(now),
         }
     }
@@ -416,80 +408,6 @@ impl Refreshing {
                 execution.check_request_id(FinishedRun { report, receipt }, rights)
             }
             None => execution.conclude(run),
-        }
-    }
-}
-
-impl Drawing {
-    /// What it asks about the site's connections, unless it came to that by way of a guess, and the place for the result. All
-    /// else that its run lacked is forgotten: the next run will tell.
-    pub fn take_errand(&mut self) -> Option<(Errand, &mut ErrandsDone)> {
-        let (index, shortfall) = self.shortfalls.first_mut().filter(|(_, shortfall)| !shortfall.lacks_values())?;
-        let (errand, call) = (shortfall.errand.take()?, self.execution.transaction.program.calls.get_mut(*index)?);
-        (self.shortfalls, self.demands) = Default::default();
-        Some((errand, call.supply.get_or_insert_default().errands.get_or_insert_default()))
-    }
-
-    /// The call of an advisory lock that it needs, unless it came to that by way of a guess.
-    pub fn lock_demand(&self) -> Option<LockDemand> {
-        let (index, shortfall) = self.shortfalls.first().filter(|(_, shortfall)| !shortfall.lacks_values())?;
-        let (call, Transaction { request_id, program, .. }) = (shortfall.lock?, &*self.execution.transaction);
-        let request = request_id.as_ref().map(|name| RequestId::hash(name, program.identity.as_deref()));
-        Some(LockDemand { index: *index, call, timeout: self.lock_timeout(*index), request })
-    }
-
-    /// The `lock_timeout` that the call with this index was sent under.
-    fn lock_timeout(&self, index: usize) -> Option<std::time::Duration> {
-        use tidemark_sql::setting::{changed, parse_duration};
-        let settings = self.execution.transaction.program.calls.get(index)?.settings.as_deref();
-        parse_duration("lock_timeout", changed(settings, "lock_timeout")?).ok()
-    }
-
-    pub fn resume_after_lock(
-        mut self,
-        call: LockCall,
-        result: LockResult,
-        held: (Option<u64>, Vec<Lock>),
-        now: Moment,
-    ) -> State {
-        let transaction = &mut self.execution.transaction;
-        let ended = transaction.wall_clock_at(now);
-        self.shortfalls.truncate(1);
-        if let Some(asking) = transaction.program.calls.get_mut(self.shortfalls[0].0) {
-            asking.supply.get_or_insert_default().locks.push((call, result.has_succeeded, ended));
-        }
-        transaction.set_locks(held);
-        transaction.stay_after(result.taken_at);
-        result.taken_at.inspect(|&position| transaction.restart_from(position));
-        self.resume(Vec::new(), &LastValues::default())
-    }
-
-    /// A repeat must not fail on a lock that its first attempt got, as if that had failed too. So the leader is asked first.
-    pub fn fail_on_lock(mut self, call: LockCall, error: SqlError, now: Moment) -> State {
-        let transaction = &mut self.execution.transaction;
-        let of_waits = [sqlstate::LOCK_NOT_AVAILABLE, sqlstate::DEADLOCK_DETECTED];
-        if !(transaction.has_request_id() && (of_waits.contains(&error.code) || outranks_refusal(&error))) {
-            return State::failed(error);
-        }
-        let ended = transaction.wall_clock_at(now);
-        if let Some(asking) = transaction.program.calls.get_mut(self.shortfalls[0].0) {
-            asking.supply.get_or_insert_default().locks.push((call, false, ended));
-        }
-        self.execution.ask_if_repeat(Some(Cause::Error(error)))
-    }
-
-    /// Tells its transaction from the others at this node.
-    pub fn drawer(&self) -> u64 {
-        self.execution.transaction.program.seed
-    }
-
-    /// `values` are for each of the demands.
-    pub fn resume(mut self, values: Vec<Drawn>, last_values: &LastValues) -> State {
-        self.execution.transaction.supply(&self.shortfalls, &self.demands, values, last_values);
-        match self.execution {
-            execution if execution.transaction.is_repeating => execution.ask_if_repeat(None),
-            execution if execution.was_sent => execution.send_to_leader(),
-            execution => State::Running(Running(execution)),
         }
     }
 }

@@ -19,8 +19,8 @@ pub enum Dependency {
     Entry { key: Bytes, value: Option<Bytes>, is_uncommitted: bool },
     /// The plan does without an index, because the part whose progress is at this key was not built.
     UnbuiltIndex { progress_key: Bytes },
-    /// The setting by which it resolved names without a schema.
-    SearchPath(Option<String>),
+    /// The setting by which it resolved names without a schema, and whether temporary tables came before that.
+    SearchPath(Option<String>, bool),
     /// The zone in which it read a literal or folded a constant.
     TimeZone(String),
 }
@@ -92,7 +92,9 @@ impl Dependency {
                     access.get(key)?.map(|row| row.value) == *value
                 }
                 Self::UnbuiltIndex { progress_key } => !indexing::looks_built(progress_key, access)?,
-                Self::SearchPath(setting) => super::names::search_path(access) == *setting,
+                Self::SearchPath(setting, has_temporary) => {
+                    super::names::search_path(access) == *setting && access.has_temporary_tables() == *has_temporary
+                }
                 Self::TimeZone(name) => Zone::in_force().name() == name,
             };
             if !holds {
@@ -112,7 +114,7 @@ impl Dependency {
         match self {
             Self::Entry { key, value, .. } => key.len() + value.as_ref().map_or(0, Bytes::len),
             Self::UnbuiltIndex { progress_key } => progress_key.len(),
-            Self::SearchPath(setting) => setting.as_ref().map_or(0, String::len),
+            Self::SearchPath(setting, _) => setting.as_ref().map_or(0, String::len),
             Self::TimeZone(name) => name.len(),
         }
     }

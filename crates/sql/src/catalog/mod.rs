@@ -35,15 +35,16 @@ pub use index_form::{IndexExpression, IndexForm};
 pub use layout::{decode_key, summarize};
 use minicbor::{Decode, Encode};
 pub use names::{
-    NEWER_KEYWORDS, PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted,
-    replace_search_path, search_path, set_session_search_path, shown_name, split_name, written_name,
+    NEWER_KEYWORDS, PUBLIC, TEMPORARY_SCHEMA, full_name, identifiers, is_temporary, literal, name_beside, own_name,
+    parse_name, quoted, replace_search_path, search_path, set_session_search_path, shown_name, split_name,
+    written_name,
 };
 pub use new_history::{begin_new_history, table_ids};
 pub use objects::{Namespace, PUBLIC_COMMENT, View};
 pub use sequence::{Block, Counter, Sequence, Series};
 pub use table::{
-    Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table, TableColumn,
-    VERSION,
+    Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, OnCommit, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table,
+    TableColumn, VERSION,
 };
 use tidemark_base::{Access, Direction, Format, Fragment, Position, Row, Span, Stop, TableId, encoding};
 use tidemark_value::{Modifier, Type, row};
@@ -51,6 +52,7 @@ use tidemark_value::{Modifier, Type, row};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::IndexKind;
 use crate::syntax::tree::{Name, TypeName};
+use crate::temporary;
 
 pub use trigger::{Event, Trigger};
 pub use user_type::{Domain, StoredType, TypeKind, uses_type};
@@ -90,6 +92,8 @@ pub struct Catalog<'run> {
     pub statement_seed: u64,
     /// In DDL, the session's.
     pub scope: tidemark_base::Scope,
+    /// Whether it has written an entry of the session's own, and one that all share.
+    pub has_written: (bool, bool),
 }
 
 /// What a row of the catalog holds.
@@ -135,6 +139,7 @@ impl<'run> Catalog<'run> {
             is_restoring: false,
             statement_seed: 0,
             scope: Default::default(),
+            has_written: (false, false),
         }
     }
 
@@ -229,6 +234,15 @@ impl<'run> Catalog<'run> {
             .collect()
     }
 
+    /// The same for the session's own, which that leaves out.
+    pub fn temporary_tables(&mut self) -> Result<Vec<Arc<Table>>> {
+        if !self.access.has_temporary_tables() {
+            return Ok(Vec::new());
+        }
+        let rows = scan_rows_in(temporary::CATALOG, TABLE, self.access)?;
+        rows.iter().map(|row| Ok(decode(&row.value)?.into_table(row.position)?)).collect()
+    }
+
     /// Every function. No plan may depend on this either.
     pub fn all_functions(&mut self) -> Result<Vec<Function>> {
         let mut all = Vec::new();
@@ -294,7 +308,11 @@ impl<'run> Catalog<'run> {
         self.free_name(&index)?;
         self.discard_rows(index.id)?;
         // No query reads a validation.
-        if !index.is_validating() && !table.is_new() && !self.access.is_schema_change_immediate() {
+        if !index.is_validating()
+            && !table.is_new()
+            && !table.id.is_temporary()
+            && !self.access.is_schema_change_immediate()
+        {
             index.form.iter_mut().for_each(|form| form.written_for = Some(RowRule::new(table, "true")));
             table.retired_indexes.push(Index { kind: IndexKind::Plain, ..index });
         }
@@ -304,6 +322,7 @@ impl<'run> Catalog<'run> {
     /// Lets every site reclaim the rows of a table or an index, once none can be using them.
     pub fn discard_rows(&mut self, id: TableId) -> Result<(), Stop> {
         match self.access.is_schema_change_immediate() {
+            _ if id.is_temporary() => temporary::clear(id, self.access),
             true => self.access.drop_table(id),
             false => self.access.put(garbage_key(id), encoding::encode(&id).into()).map(drop),
         }
@@ -358,17 +377,22 @@ impl<'run> Catalog<'run> {
     }
 
     pub fn new_table_id(&mut self, name: &str) -> Result<TableId> {
-        let serial = self
-            .last_serial()?
-            .checked_add(1)
-            .filter(|&serial| serial < TableId::INDEX)
+        let counter = if is_temporary(name) { full_name(TEMPORARY_SCHEMA, "") } else { String::new() };
+        let serial = (self.counter(&counter)?.checked_add(1).filter(|&serial| serial < TableId::TEMPORARY))
             .ok_or_else(|| fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "every table id has been used"))?;
-        self.write(key(LAST_SERIAL, ""), &Entry::LastSerial(serial))?;
-        Ok(TableId { layout: self.access.placement().layout(name), serial })
+        self.write(key(LAST_SERIAL, &counter), &Entry::LastSerial(serial))?;
+        Ok(match is_temporary(name) {
+            true => TableId { serial: TableId::TEMPORARY | serial, ..temporary::CATALOG.table },
+            false => TableId { layout: self.access.placement().layout(name), serial },
+        })
     }
 
     fn last_serial(&mut self) -> Result<u32> {
-        match self.read(key(LAST_SERIAL, ""))? {
+        self.counter("")
+    }
+
+    fn counter(&mut self, name: &str) -> Result<u32> {
+        match self.read(key(LAST_SERIAL, name))? {
             None => Ok(0),
             Some(Entry::LastSerial(last)) => Ok(last),
             Some(_) => Err(unreadable().into()),
@@ -380,6 +404,10 @@ impl<'run> Catalog<'run> {
     }
 
     fn read_row(&mut self, key: Bytes) -> Result<Option<Row>> {
+        if !Fragment::of(&key).is_schema() && !self.access.has_temporary_tables() {
+            self.dependencies.insert(Dependency::SearchPath(search_path(self.access), false));
+            return Ok(None);
+        }
         let row = self.access.get(&key)?;
         self.access.spend(row.as_ref().map_or(0, |row| row.value.len() / 64) as u32)?;
         self.dependencies.insert(Dependency::on_entry(key, row.as_ref()));
@@ -387,7 +415,8 @@ impl<'run> Catalog<'run> {
     }
 
     fn write(&mut self, key: Bytes, entry: &Entry) -> Result<(), Stop> {
-        let value = encoding::encode(entry);
+        let (value, (own, shared)) = (encoding::encode(entry), &mut self.has_written);
+        *if Fragment::of(&key).is_schema() { shared } else { own } = true;
         self.access.put(key, value.into()).map(drop)
     }
 }
@@ -440,8 +469,12 @@ pub fn scan(kind: u8, access: &mut dyn Access) -> Result<Vec<Bytes>, Stop> {
 }
 
 fn scan_rows(kind: u8, access: &mut dyn Access) -> Result<Vec<Row>, Stop> {
+    scan_rows_in(Fragment::SCHEMA, kind, access)
+}
+
+fn scan_rows_in(fragment: Fragment, kind: u8, access: &mut dyn Access) -> Result<Vec<Row>, Stop> {
     const PAGE: usize = 256;
-    let mut span = Span::prefix(&Fragment::SCHEMA.key(&[kind]));
+    let mut span = Span::prefix(&fragment.key(&[kind]));
     let mut rows = Vec::new();
     loop {
         let page = access.scan(&span, Direction::Forward, PAGE)?;
@@ -453,7 +486,8 @@ fn scan_rows(kind: u8, access: &mut dyn Access) -> Result<Vec<Row>, Stop> {
 }
 
 pub fn key(kind: u8, name: &str) -> Bytes {
-    Fragment::SCHEMA.key(&[&[kind], name.as_bytes(), &[0]].concat())
+    let fragment = if is_temporary(name) { temporary::CATALOG } else { Fragment::SCHEMA };
+    fragment.key(&[&[kind], name.as_bytes(), &[0]].concat())
 }
 
 pub fn garbage_key(id: TableId) -> Bytes {

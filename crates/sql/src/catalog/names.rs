@@ -13,9 +13,10 @@ use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::tree::Name;
 
 pub const PUBLIC: &str = "public";
-/// In a search path: the schema that has the role's name, and the one for temporary objects, which is always empty.
+/// In a search path: the schema that has the role's name.
 const USER_SCHEMA: &str = "$user";
-const TEMPORARY_SCHEMA: &str = "pg_temp";
+/// That of the session's [temporary tables](crate::temporary).
+pub const TEMPORARY_SCHEMA: &str = "pg_temp";
 /// The key of the search path in the transaction's scratch, where it is only if it is not the default.
 const SEARCH_PATH: &[u8] = b"p";
 
@@ -24,7 +25,7 @@ impl Catalog<'_> {
     pub fn search_path(&mut self) -> Vec<String> {
         let setting = self.fixed_search_path.clone().unwrap_or_else(|| {
             let setting = search_path(self.access);
-            self.dependencies.insert(Dependency::SearchPath(setting.clone()));
+            self.dependencies.insert(Dependency::SearchPath(setting.clone(), self.access.has_temporary_tables()));
             setting
         });
         setting.map_or_else(|| vec![PUBLIC.to_owned()], |setting| identifiers(&setting, ',').unwrap_or_default())
@@ -42,7 +43,13 @@ impl Catalog<'_> {
 
     /// The catalog's names that `name` may stand for, in the order in which to try them.
     pub fn candidates(&mut self, name: &Name) -> Vec<String> {
-        let schemas = name.qualifier.clone().map_or_else(|| self.search_path(), |schema| vec![schema]);
+        let mut schemas = name.qualifier.clone().map_or_else(|| self.search_path(), |schema| vec![schema]);
+        let is_sessions = name.qualifier.is_none() && self.fixed_search_path.is_none();
+        if !self.access.has_temporary_tables() {
+            schemas.retain(|schema| schema != TEMPORARY_SCHEMA || !is_sessions);
+        } else if is_sessions && schemas.iter().all(|schema| schema != TEMPORARY_SCHEMA) {
+            schemas.insert(0, TEMPORARY_SCHEMA.to_owned());
+        }
         schemas.iter().filter(|schema| !schema.contains('.')).map(|schema| full_name(schema, &name.name)).collect()
     }
 
@@ -64,7 +71,11 @@ impl Catalog<'_> {
             None => self.current_schema()?.ok_or_else(none)?,
         };
         if schema == TEMPORARY_SCHEMA {
-            return Err(unsupported("an object in pg_temp", "Take pg_temp off the front of the search path.").into());
+            return Err(unsupported(
+                "making an object while pg_temp is the current schema",
+                "Write CREATE TEMP TABLE.",
+            )
+            .into());
         }
         self.require_no_system_name(&name.name)?;
         Ok(full_name(&schema, &name.name))
@@ -124,6 +135,10 @@ pub fn full_name(schema: &str, name: &str) -> String {
 /// The schema and the object's own name, from the catalog's name for it.
 pub fn split_name(full_name: &str) -> (&str, &str) {
     full_name.split_once('.').unwrap_or((PUBLIC, full_name))
+}
+
+pub fn is_temporary(full_name: &str) -> bool {
+    split_name(full_name).0 == TEMPORARY_SCHEMA
 }
 
 pub fn own_name(full_name: &str) -> &str {

@@ -122,9 +122,9 @@ impl Catalog<'_> {
         if matches!(name, "tidemark" | "pg_catalog" | "information_schema") {
             return Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {name}")).into());
         }
-        if name == "pg_temp" {
+        if name == super::TEMPORARY_SCHEMA {
             return Err(crate::error::unsupported(
-                "a temporary object",
+                "this use of a temporary object",
                 "Make an ordinary one, and drop it afterwards.",
             )
             .into());

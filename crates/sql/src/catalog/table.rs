@@ -118,11 +118,23 @@ pub struct Table {
     /// From format 12 on. See [`Self::triggers`].
     #[n(42)]
     pub triggers: Option<Vec<super::Trigger>>,
+    /// Only for a temporary table.
+    #[n(27)]
+    pub on_commit: Option<OnCommit>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
     #[cbor(skip)]
     pub limits: crate::counters::Limits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum OnCommit {
+    #[n(0)]
+    DeleteRows,
+    #[n(1)]
+    Drop,
 }
 
 /// Why no `_version` that a client has can be that of another row with the same id.
@@ -269,6 +281,7 @@ impl Table {
             given_ids: None,
             triggers: None,
             is_populated: None,
+            on_commit: None,
             follows_other_feed: false,
         }
     }

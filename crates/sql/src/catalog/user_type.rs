@@ -172,6 +172,7 @@ impl Catalog<'_> {
             if let Some(stored) = self.stored_type(&candidate)? {
                 return Ok(Some(stored.as_type()?));
             } else if let Some(table) = self.table(&candidate)? {
+                crate::ddl::temporary::require_lasting(&table.name)?;
                 return Ok(Some((table.row_type()?, Modifier::None)));
             } else if self.view(&candidate)?.is_some() {
                 return Err(unsupported("a view's name as a type", "Use record, or CREATE TYPE ... AS (...).").into());

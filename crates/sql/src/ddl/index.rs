@@ -1,6 +1,7 @@
 //! `CREATE INDEX` and `DROP INDEX`. [`crate::indexing`] tells how the entries come to be there.
 
-use tidemark_base::{Access, Fragment, TableId};
+use bytes::Bytes;
+use tidemark_base::{Access, Fragment, OwnerId, TableId};
 use tidemark_value::Value;
 
 use super::index_form::{self, Shape};
@@ -47,24 +48,35 @@ pub fn create(
 /// Gives the last index of `table` the entries of the rows that this transaction has written. No other can touch those until
 /// it has the index too. In a new table they are all the rows.
 pub fn index_own_writes(table: &mut Table, access: &mut dyn Access) -> Result {
-    let (index, mut row) = (table.indexes.last().expect("it was just added"), vec![Value::Null; table.columns.len()]);
     for owner in table.owners(access.placement()) {
-        for key in access.keys_written(Fragment { table: table.id, owner }) {
-            let Some(stored) = access.get(&key)? else { continue };
-            access.spend(4 + row.len() as u32)?;
-            table.decode(&key, &stored.value, access.placement(), &mut row)?;
-            let Some(entry) = index_entry(table, index, owner, &row, access)? else { continue };
-            if !entry.fits() {
-                return Err(index.refusal(&entry).into());
-            }
-            if indexing::rival(table, index, &entry, Some(&key), access)?.is_some() {
-                return Err(duplicated(&index.name, table, &describe_entry(table, index, &row, access)?).into());
-            }
-            access.put(entry.key, IndexEntry::value(&key))?;
-        }
+        index_rows(table, owner, access.keys_written(Fragment { table: table.id, owner }), access)?;
     }
     let is_new = table.is_new();
     table.indexes.last_mut().expect("it was just added").always_built = is_new;
+    Ok(())
+}
+
+/// The same for the rows with these `keys`.
+pub fn index_rows(
+    table: &Table,
+    owner: OwnerId,
+    keys: impl IntoIterator<Item = Bytes>,
+    access: &mut dyn Access,
+) -> Result {
+    let (index, mut row) = (table.indexes.last().expect("it was just added"), vec![Value::Null; table.columns.len()]);
+    for key in keys {
+        let Some(stored) = access.get(&key)? else { continue };
+        access.spend(4 + row.len() as u32)?;
+        table.decode(&key, &stored.value, access.placement(), &mut row)?;
+        let Some(entry) = index_entry(table, index, owner, &row, access)? else { continue };
+        if !entry.fits() {
+            return Err(index.refusal(&entry).into());
+        }
+        if indexing::rival(table, index, &entry, Some(&key), access)?.is_some() {
+            return Err(duplicated(&index.name, table, &describe_entry(table, index, &row, access)?).into());
+        }
+        access.put(entry.key, IndexEntry::value(&key))?;
+    }
     Ok(())
 }
 

@@ -24,6 +24,7 @@ mod rename;
 mod rewrite;
 mod sequence;
 mod table;
+pub mod temporary;
 mod texts;
 mod trigger;
 mod unique;
@@ -43,7 +44,7 @@ use crate::catalog::{Catalog, Table, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::setting::{RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
-use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
+use crate::syntax::schema_tree::{Alteration, RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
 use crate::{Engine, Notice, Severity, Tag, Validation};
 pub use ownership::LOCAL_SITE;
@@ -61,10 +62,14 @@ pub struct Statement<'run> {
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
     let mut run = |access: &mut dyn Access| {
         let catalog = &mut statement.catalog(access);
+        if temporary::is_meant(written, catalog)? {
+            return temporary::run(written, statement, catalog);
+        }
         if written.may_skip_what_is_missing() {
             catalog.require_newest()?;
         }
-        carry_out(written, statement, catalog)
+        let tag = carry_out(written, statement, catalog)?;
+        if catalog.has_written.0 { Err(temporary::refusal().into()) } else { Ok(tag) }
     };
     match written {
         Schema::Grant(_) | Schema::SetTextKeyRule { .. } => crate::unfenced(access, run),
@@ -85,13 +90,7 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
             drop_relations(*kind, names, *if_exists, *cascade, statement, catalog)
         }
         Schema::AlterTable { name, if_exists, alterations } => {
-            // A restore sets options of the table under a materialized view.
-            let is_view = catalog.is_restoring && find_relation(RelationKind::MaterializedView, name, catalog)?.is_ok();
-            let kind = if is_view { RelationKind::MaterializedView } else { RelationKind::Table };
-            if let Some(name) = existing(kind, name, *if_exists, statement, catalog)? {
-                alter::alter(&name, alterations, statement, catalog)?;
-            }
-            Ok(Tag::AlterTable)
+            alter_table(name, *if_exists, alterations, statement, catalog).map(|()| Tag::AlterTable)
         }
         Schema::Rename { kind, name, if_exists, renaming } => {
             rename(*kind, name, *if_exists, renaming, statement, catalog)
@@ -154,6 +153,21 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
             function::drop_all(functions, *are_procedures, *if_exists, *cascade, statement, catalog)
         }
     }
+}
+
+fn alter_table(
+    name: &Name,
+    if_exists: bool,
+    alterations: &[Alteration],
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<()> {
+    // A restore sets options of the table under a materialized view.
+    let is_view = catalog.is_restoring && find_relation(RelationKind::MaterializedView, name, catalog)?.is_ok();
+    let kind = if is_view { RelationKind::MaterializedView } else { RelationKind::Table };
+    let Some(name) = existing(kind, name, if_exists, statement, catalog)? else { return Ok(()) };
+    temporary::require_lasting(&name)?;
+    alter::alter(&name, alterations, statement, catalog)
 }
 
 fn set_text_key_rule(
@@ -280,13 +294,19 @@ fn drop_relations(
         }
     }
     removal.carry_out(cascade, catalog, statement.notices)?;
-    Ok(match kind {
-        RelationKind::Table => Tag::DropTable,
-        RelationKind::Index => Tag::DropIndex,
-        RelationKind::View => Tag::DropView,
-        RelationKind::MaterializedView => Tag::DropMaterializedView,
-        RelationKind::Sequence => Tag::DropSequence,
-    })
+    Ok(kind.drop_tag())
+}
+
+impl RelationKind {
+    fn drop_tag(self) -> Tag {
+        match self {
+            Self::Table => Tag::DropTable,
+            Self::Index => Tag::DropIndex,
+            Self::View => Tag::DropView,
+            Self::MaterializedView => Tag::DropMaterializedView,
+            Self::Sequence => Tag::DropSequence,
+        }
+    }
 }
 
 fn rename(
@@ -317,6 +337,7 @@ fn rename(
     }
     let found = if located.is_some() { located } else { existing(kind, name, if_exists, statement, catalog)? };
     let Some(old) = found else { return Ok(tag) };
+    temporary::require_lasting(&old)?;
     let table = catalog.table(&old)?;
     if let (Renaming::To(_) | Renaming::ToSchema(_), Some(table)) = (renaming, &table) {
         statement.require_no_cursor_by_name(table, catalog)?;
@@ -347,11 +368,19 @@ pub fn free_name(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result<Option<String>> {
-    let new = catalog.new_name(name)?;
+    unless_taken(catalog.new_name(name)?, if_not_exists, statement, catalog)
+}
+
+fn unless_taken(
+    new: String,
+    if_not_exists: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<Option<String>> {
     if !catalog.is_taken(&new)? {
         return Ok(Some(new));
     }
-    Ok(excuse(if_not_exists, already_exists(&name.name), statement.notices).map(|()| None)?)
+    Ok(excuse(if_not_exists, already_exists(own_name(&new)), statement.notices).map(|()| None)?)
 }
 
 /// The catalog's name for a relation of this kind. None if there is none, and that is excused.
@@ -373,7 +402,7 @@ fn existing(
 
 /// The inner error says why there is no such relation.
 fn find_relation(kind: RelationKind, name: &Name, catalog: &mut Catalog) -> Result<Checked<String>> {
-    if let Some(schema) = &name.qualifier
+    if let Some(schema) = name.qualifier.as_ref().filter(|_| !temporary::is_new_temporary(name))
         && let Err(error) = crate::Error::apart(catalog.existing_schema(schema))?
     {
         return Ok(Err(error));

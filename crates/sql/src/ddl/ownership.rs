@@ -84,6 +84,7 @@ impl Ownership {
     pub fn layout(&self, table: &Table, catalog: &Catalog) -> LayoutId {
         let (placement, name) = (catalog.access.placement(), &table.name);
         let like = match self {
+            _ if table.id.is_temporary() => return table.id.layout,
             Self::Home(site) if placement.home_of(name) != Some(site) => LayoutId::HOME,
             _ => placement.layout(name),
         };
@@ -122,6 +123,7 @@ pub fn arrange_key(
         Ownership::Home(site) => {
             let owner = internal_column(table, HOME_COLUMN, Type::Text, literal(&site));
             if let Some(marker) = catalog.access.placement().site_ever_named(&site).map(Fragment::home_marker)
+                && !table.id.is_temporary()
                 && catalog.access.get(&marker)?.is_none()
             {
                 catalog.access.put(marker, Bytes::new())?;

@@ -51,10 +51,15 @@ pub fn create(
     };
     let key = primary_key.as_ref().map_or(&[][..], |(_, columns)| columns);
     let ownership = match Ownership::declared(&table, &written.options, catalog)? {
+        _ if table.id.is_temporary() => {
+            super::temporary::require_plain(&table, &written.options)?;
+            Ownership::Home(catalog.access.placement().site_name(catalog.access.site()).to_owned())
+        }
         Some(declared) => declared,
         None => Ownership::by_default(&table, key, statement.text_names_owner(catalog)?, catalog),
     };
     table.id = TableId { layout: ownership.layout(&table, catalog), ..table.id };
+    table.on_commit = written.options.on_commit;
     table.accepts_ids = written.options.accepts_ids.unwrap_or_default();
     table.given_ids = table.accepts_ids.then_some(crate::catalog::GivenIds::FromTheStart);
     table.has_wide_rows = written.options.has_wide_rows.unwrap_or_default();

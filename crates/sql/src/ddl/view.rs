@@ -57,6 +57,7 @@ pub fn compile(
     old: Option<&View>,
     catalog: &mut Catalog,
 ) -> Result<View> {
+    super::temporary::require_unnamed(&written.source, catalog)?;
     let (source, search_path) = (written.source.clone(), None);
     let comment = old.and_then(|old| old.comment.clone());
     let grants = old.map(|old| old.grants.clone()).unwrap_or_default();

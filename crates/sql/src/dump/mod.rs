@@ -332,6 +332,7 @@ fn create_table(table: &Table) -> String {
         // A restore finds that out from the rows.
         has_wide_rows: None,
         awaits_restore: None,
+        on_commit: None,
     };
     format!("CREATE TABLE {} ({}){}", shown_name(&table.name), parts.join(", "), with_clause(&options))
 }
@@ -464,6 +465,7 @@ fn with_clause(options: &TableOptions) -> String {
         version_base,
         has_wide_rows: _,
         awaits_restore: _,
+        on_commit: _,
     } = options;
     let version_base = (*version_base > 0).then(|| version_base.to_string());
     let accepts_ids = accepts_ids.filter(|&accepts| accepts).map(|_| "on".to_owned());

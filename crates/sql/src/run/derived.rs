@@ -1,17 +1,22 @@
-//! Runs the statements that fill a table from a query.
+//! Runs the statements that fill a table from a query, and prepares for those that make a temporary one.
 
 use super::{ALL, Buffer, Machine};
+use crate::advisory::LockCall;
 use crate::catalog::{Catalog, written_name};
 use crate::error::Result;
-use crate::plan::{CreateFrom, Refresh};
+use crate::plan::{Action, CreateFrom, Refresh};
+use crate::syntax::tree::Name;
+use crate::temporary::Room;
 use crate::{Caller, Tag, ddl};
 
 impl Machine<'_> {
     /// The query runs first, so that it sees the catalog as it was.
     #[inline(never)]
     pub fn create_from(&mut self, CreateFrom { table, columns, query }: &CreateFrom) -> Result<Tag> {
-        let name =
-            self.define(|statement, catalog| ddl::free_name(&table.name, table.if_not_exists, statement, catalog))?;
+        let is_temporary = ddl::temporary::is_new_temporary(&table.name);
+        let free_name = if is_temporary { ddl::temporary::free_name } else { ddl::free_name };
+        self.require_room(&table.name)?;
+        let name = self.define(|statement, catalog| free_name(&table.name, table.if_not_exists, statement, catalog))?;
         let Some(name) = name else { return Ok(Tag::CreateTableAs) };
         let mut rows = Buffer::new(self.memory);
         if table.with_data {
@@ -38,6 +43,27 @@ impl Machine<'_> {
             Catalog::new(self.access).change_table(view, |table| table.is_populated = Some(count.is_some()))?;
         }
         Ok(Tag::Refresh(count.unwrap_or_default()))
+    }
+
+    /// Asks the session for a room, if a new table with this `name` is a temporary one.
+    pub fn require_room(&mut self, name: &Name) -> Result {
+        if ddl::temporary::is_new_temporary(name) && !self.access.has_temporary_tables() {
+            Catalog::new(self.access).require_format_12("a temporary table")?;
+            self.lock(LockCall::Take { lock: Room::WANTED, is_for_transaction: false, waits: true })?;
+        }
+        Ok(())
+    }
+
+    /// Whether the statement needs an administrator. A role with limited rights gets no temporary table, since one could stand in for
+    /// a table that a definer function relies on.
+    pub fn is_for_administrators(&mut self, is_limited: bool) -> Result<bool> {
+        Ok(match &self.plan.action {
+            Action::Schema(written) => {
+                is_limited || !ddl::temporary::is_meant(written, &mut Catalog::new(self.access))?
+            }
+            Action::CreateFrom(create) => is_limited || !ddl::temporary::is_new_temporary(&create.table.name),
+            action => matches!(action, Action::Role(_) | Action::Refresh(_)),
+        })
     }
 
     /// Changes the catalog.

@@ -148,7 +148,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn lock(&mut self, call: LockCall) -> Result<Value> {
+    pub fn lock(&mut self, call: LockCall) -> Result<Value> {
         // Taking a lock, and each try at it, is a commit at the leader, where a reader has no business.
         if matches!(call, LockCall::Take { .. }) && self.level == Group::Reader {
             return Err(Group::Writer.denied().into());

@@ -226,7 +226,7 @@ pub fn run(
         (engine.founder(), Some(engine), draws, rows_max);
     (machine.told, machine.level, machine.call_number) = (grantee, level.unwrap_or(Group::Administrator), call_number);
     // Before anything is read: such a statement's errors show rows, and its validations are run by the node itself.
-    if plan.action.defines() && machine.level != Group::Administrator {
+    if machine.level != Group::Administrator && machine.is_for_administrators(grantee.is_some())? {
         return Err(Group::Administrator.denied().into());
     }
     machine.grantee = grantee;
@@ -511,6 +511,9 @@ impl<'run> Machine<'run> {
             Action::Analyze(data) => self.analyze(data, result).map(|()| Tag::ExplainAnalyze),
             Action::Schema(statement) => {
                 self.require_no_offset(None)?;
+                if let crate::syntax::schema_tree::Schema::CreateTable(create) = statement {
+                    self.require_room(&create.name)?;
+                }
                 let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
                 let tag = ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)?;
                 self.draws.as_mut().map_or(Ok(()), |draws| draws.check_restarts(self.access)).map(|()| tag)

@@ -84,6 +84,10 @@ impl Statistics {
     }
 
     fn entry(&self, table: &Table, access: &mut dyn Access) -> Result<Arc<Entry>> {
+        // Each session has its own of that id, so it is sampled for each plan.
+        if table.id.is_temporary() {
+            return Ok(Arc::new(Entry { sample: Sample::take(table, access)?.0, ..Entry::default() }));
+        }
         let old = self.0.get(&table.id).unwrap_or_else(|| {
             let empty = Arc::<Entry>::default();
             self.0.insert(table.id, empty.clone());

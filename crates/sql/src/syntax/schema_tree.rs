@@ -153,6 +153,8 @@ pub struct TableOptions {
     pub has_wide_rows: Option<bool>,
     /// See [`crate::catalog::Table::awaits_restore`].
     pub awaits_restore: Option<bool>,
+    /// This one is written as a clause of its own.
+    pub on_commit: Option<crate::catalog::OnCommit>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

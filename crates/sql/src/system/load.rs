@@ -12,7 +12,7 @@ use super::definitions::{columns_mentioned, default_text};
 use super::names::relation_name;
 use super::objects::{
     Attribute, CATALOG_SCHEMA, Constraint, FIRST_HASHED_OID, FIRST_USER_OID, FOUNDER, Foreign, INFORMATION_SCHEMA,
-    Index, Objects, PUBLIC_SCHEMA, Relation, Role, Routine, Schema, Sequence, class, hashed_oid,
+    Index, Objects, PUBLIC_SCHEMA, Relation, Role, Routine, Schema, Sequence, TEMPORARY_SCHEMA, class, hashed_oid,
 };
 use super::tables::{self, types::RECORD};
 use super::{Caller, ROW_NANOSECONDS, qualified};
@@ -39,6 +39,7 @@ struct Loader<'tables> {
 pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
     let mut catalog = Catalog::new(access);
     let (mut tables, qualifies) = (catalog.tables()?, qualified::is_wanted(&mut catalog));
+    tables.extend(catalog.temporary_tables()?);
     if qualifies {
         tables.iter_mut().try_for_each(|table| qualified::table(table, &mut catalog))?;
     }
@@ -51,6 +52,9 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         let objects = &mut loader.objects;
         let schema = objects.schema_named(&name).filter(|schema| !objects.search_path.contains(schema));
         objects.search_path.extend(schema);
+    }
+    if catalog.access.has_temporary_tables() {
+        loader.objects.schemas.push(Schema { oid: TEMPORARY_SCHEMA, name: catalog::TEMPORARY_SCHEMA.into() });
     }
     tables::as_relations().iter().for_each(|relation| loader.add_relation(relation.clone()));
     for mut stored in catalog.stored_types()? {

@@ -14,6 +14,7 @@ use crate::catalog::{ColumnStyle, Function, ReferenceRules};
 pub const CATALOG_SCHEMA: u32 = 11;
 pub const PUBLIC_SCHEMA: u32 = 2200;
 pub const INFORMATION_SCHEMA: u32 = 13_000;
+pub const TEMPORARY_SCHEMA: u32 = 13_001;
 pub const FOUNDER: u32 = 10;
 /// PostgreSQL's own objects have lower ones, and tools rely on that.
 pub const FIRST_USER_OID: u32 = 16_384;
@@ -245,7 +246,8 @@ impl Objects {
     /// Where a name without a schema is looked for. Unless the path has a place for `pg_catalog`, that comes first.
     pub fn searched_schemas(&self) -> impl Iterator<Item = u32> {
         let implicit = (!self.search_path.contains(&CATALOG_SCHEMA)).then_some(CATALOG_SCHEMA);
-        implicit.into_iter().chain(self.search_path.iter().copied())
+        let temporary = self.schema_name(TEMPORARY_SCHEMA).map(|_| TEMPORARY_SCHEMA);
+        temporary.into_iter().chain(implicit).chain(self.search_path.iter().copied())
     }
 
     /// In `schema`, or else in the first of the searched ones that has it.

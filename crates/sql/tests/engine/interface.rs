@@ -163,3 +163,28 @@ fn ddl_writes_only_what_it_names_and_keys_can_be_put_in_words() {
     database.execute("DROP TABLE t", &[]).unwrap();
     assert_eq!(describe_key(&keys[3], &mut database.memory), "a table or index that has been dropped");
 }
+
+#[test]
+fn a_room_is_swept_once_no_session_holds_its_lock() {
+    use tidemark_base::{Access, Direction, Tick};
+    use tidemark_sql::advisory::{Claim, ClaimResult, Holding};
+    use tidemark_sql::temporary::{Room, rooms};
+
+    let memory = &mut Database::new("").memory;
+    let claim = |holder, number, wanted, seconds: u64, access: &mut dyn Access| {
+        let (holding, now) = (Holding { number, ..Holding::default() }, Tick(seconds * 1_000_000));
+        assert_eq!(Claim { holder, holding, wanted, now, request: None }.make(access).unwrap(), ClaimResult::Granted);
+        let rows = access.scan(&rooms(access).span(), Direction::Forward, 9).unwrap().rows;
+        Vec::from_iter(rows.iter().map(|(_, row)| row.value[0]))
+    };
+    for holder in [2, 4] {
+        let lock = Room::new_lock(holder);
+        claim(holder, 1, Some(lock), 0, memory);
+        memory.put(Room::of(lock).unwrap().stored(b"key", memory), vec![holder as u8].into()).unwrap();
+    }
+    memory.commit();
+    // The first session ends, and the node of the second dies.
+    assert_eq!(claim(2, 2, None, 0, memory), [4]);
+    assert_eq!(claim(6, 1, Some(Room::new_lock(6)), 60, memory), [4]);
+    assert_eq!(claim(8, 1, Some(Room::new_lock(8)), 3600, memory), [0; 0]);
+}

@@ -31,6 +31,7 @@ mod sequences;
 mod settings;
 #[path = "../support/mod.rs"]
 mod support;
+mod temporary;
 mod trailing;
 
 use support::wire::Wire;

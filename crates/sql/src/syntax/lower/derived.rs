@@ -1,7 +1,7 @@
 //! Lowers the statements that fill a table from a query: `CREATE TABLE AS`, and those of materialized views.
 
 use pg_query::NodeEnum;
-use pg_query::protobuf::{self as pg, ObjectType, OnCommitAction};
+use pg_query::protobuf::{self as pg, ObjectType};
 
 use super::names::{identifiers, table_name};
 use super::objects::is_width;
@@ -41,13 +41,10 @@ impl Lowering<'_> {
             rel, col_names, access_method, options, table_space_name, skip_data, on_commit: _, view_query: _,
         } = written;
         let name = table_name(required(rel)?)?;
-        let clauses = [
-            (!table_space_name.is_empty(), "TABLESPACE"),
-            (!access_method.is_empty(), "USING"),
-            (written.on_commit() != OnCommitAction::OncommitNoop, "ON COMMIT"),
-        ];
+        let clauses = [(!table_space_name.is_empty(), "TABLESPACE"), (!access_method.is_empty(), "USING")];
         refuse(&clauses, "Leave it out.")?;
-        let (columns, options) = (identifiers(col_names)?, self.table_options(options)?);
+        let (columns, mut options) = (identifiers(col_names)?, self.table_options(options)?);
+        options.on_commit = super::table::on_commit(written.on_commit(), &name)?;
         Ok(DerivedTable { name, if_not_exists, columns, options, with_data: !skip_data })
     }
 

@@ -5,7 +5,8 @@ use pg_query::protobuf::{self as pg, a_const::Val};
 
 use super::{each, refuse};
 use crate::DATABASE_NAME;
-use crate::error::{Checked, syntax_error, unsupported};
+use crate::catalog::TEMPORARY_SCHEMA;
+use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::syntax::tree::{Name, TypeName};
 
 pub const NAME_BYTES_MAX: usize = 63;
@@ -56,7 +57,13 @@ fn require_own(database: &str) -> Checked<()> {
 pub fn table_name(written: &pg::RangeVar) -> Checked<Name> {
     let pg::RangeVar { catalogname, schemaname, relname, relpersistence, inh: _, alias: _, location: _ } = written;
     given(catalogname).as_deref().map_or(Ok(()), require_own)?;
-    refuse(&[(relpersistence == "t", "CREATE TEMPORARY TABLE")], "Use WITH, an array, or an ordinary table.")?;
+    if relpersistence == "t" && !["", TEMPORARY_SCHEMA].contains(&schemaname.as_str()) {
+        return Err(fail(
+            sqlstate::INVALID_TABLE_DEFINITION,
+            "cannot create temporary relation in non-temporary schema",
+        ));
+    }
+    let schemaname = if relpersistence == "t" { TEMPORARY_SCHEMA } else { schemaname };
     refuse(&[(relpersistence == "u", "CREATE UNLOGGED TABLE")], "Leave out UNLOGGED.")?;
     Ok(Name { qualifier: given(schemaname), name: relname.clone() })
 }

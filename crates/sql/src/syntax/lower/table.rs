@@ -5,11 +5,12 @@ use pg_query::{Node, NodeEnum};
 
 use super::names::{given, identifiers, table_name, type_name};
 use super::{Lowering, each, inner, refuse, required};
-use crate::catalog::{Check, Deferral, ReferenceRules, ReferentialAction};
+use crate::catalog::{Check, Deferral, OnCommit, ReferenceRules, ReferentialAction, TEMPORARY_SCHEMA};
 use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, unsupported};
 use crate::syntax::schema_tree::{
     ColumnDefinition, Constraints, CreateTable, ForeignKeyDefinition, Generator, IndexDefinition, TableOptions,
 };
+use crate::syntax::tree::Name;
 
 pub const COLUMNS_MAX: usize = 1600;
 /// It leaves room below the highest `bigint`.
@@ -31,13 +32,12 @@ impl Lowering<'_> {
             (of_typename.is_some(), "CREATE TABLE ... OF"),
             (!tablespacename.is_empty(), "TABLESPACE"),
             (!access_method.is_empty(), "USING"),
-            (written.oncommit() != OnCommitAction::OncommitNoop, "ON COMMIT"),
         ];
         refuse(&clauses, "Leave it out.")?;
         let name = table_name(required(relation)?)?;
         let mut table = CreateTable {
             if_not_exists: *if_not_exists,
-            options: self.table_options(options)?,
+            options: TableOptions { on_commit: on_commit(written.oncommit(), &name)?, ..self.table_options(options)? },
             ..CreateTable::empty(name)
         };
         for element in table_elts {
@@ -251,5 +251,18 @@ fn constraint_words(kind: ConstrType) -> &'static str {
     match kind {
         ConstrType::ConstrExclusion => "EXCLUDE",
         _ => "this form of constraint",
+    }
+}
+
+pub fn on_commit(written: OnCommitAction, table: &Name) -> Checked<Option<OnCommit>> {
+    match written {
+        OnCommitAction::OncommitNoop | OnCommitAction::Undefined => Ok(None),
+        _ if table.qualifier.as_deref() != Some(TEMPORARY_SCHEMA) => Err(SqlError::new(
+            crate::error::sqlstate::INVALID_TABLE_DEFINITION,
+            "ON COMMIT can only be used on temporary tables",
+        )),
+        OnCommitAction::OncommitPreserveRows => Ok(None),
+        OnCommitAction::OncommitDeleteRows => Ok(Some(OnCommit::DeleteRows)),
+        OnCommitAction::OncommitDrop => Ok(Some(OnCommit::Drop)),
     }
 }

@@ -132,7 +132,9 @@ fn schemas(objects: &Objects, rows: &mut Rows) {
 
 fn tables(objects: &Objects, rows: &mut Rows) {
     for table in objects.tables() {
-        row!(rows, table_type: if table.kind == 'v' { "VIEW" } else { "BASE TABLE" }, is_insertable_into: yes(is_writable(table)));
+        let stored =
+            if table.schema == crate::system::objects::TEMPORARY_SCHEMA { "LOCAL TEMPORARY" } else { "BASE TABLE" };
+        row!(rows, table_type: if table.kind == 'v' { "VIEW" } else { stored }, is_insertable_into: yes(is_writable(table)));
         rows.amend(naming_table(objects, table));
     }
 }

@@ -7,7 +7,7 @@ use tidemark_value::{Modifier, Type, Value};
 use super::types::{Storage, collation, operator_class};
 use super::{Rows, SystemTable, array, row};
 use crate::catalog::{ReferentialAction, TableColumn, split_name};
-use crate::system::objects::{Attribute, Objects, Relation, class, hashed_oid};
+use crate::system::objects::{Attribute, Objects, Relation, TEMPORARY_SCHEMA, class, hashed_oid};
 use crate::system::{definitions, privileges};
 
 pub const HEAP: u32 = 2;
@@ -180,6 +180,7 @@ fn classes(objects: &Objects, rows: &mut Rows) {
             relam: method, relfilenode: if matches!(relation.kind, 'v' | 'c') { 0 } else { relation.oid }, relkind: relation.kind,
             relhasindex: relation.has_indexes, relnatts: relation.columns.last().map_or(0, |last| last.number),
             relchecks: relation.check_count, relhasrules: relation.query.is_some(), relispopulated: !relation.is_unpopulated,
+            relpersistence: if relation.schema == TEMPORARY_SCHEMA { 't' } else { 'p' },
             relhastriggers: relation.has_triggers,
             relreplident: replica_identity,
             relacl: privileges::listed(objects, if relation.kind == 'S' { "s" } else { "r" }, &relation.grants));
