@@ -1,0 +1,46 @@
+# Checking counters, windows, forwarded writes and the new SQL
+
+A model that had written none of this read each piece's promises and code, and tried to break it on real processes, often before it was merged. It had three busy cores, so the load was light, some 25 to 90 requests a second,
+and no time was judged. The promises are [P178 to P188](../tests/promises/promises.md#new-ways-to-write).
+
+## What was found
+
+| find | how | what became of it |
+| --- | --- | --- |
+| A forwarded request sold the last seat. Its repeat saw "sold out", and joined another owner's waiting list too. | Reading: only a repeat that wrote nothing asked the owners. | [Fixed](forwarded-writes.md) before the merge. Attempts that overlap are left, and the README names that. |
+| A temporary table that had been swept gave way to the real table of its name. | Reading, and then a cut of 15 s. | Reported before the merge. |
+| A long scan of a temporary table would have missed its room. | Reading two unmerged changes side by side. | Reported before the merge. |
+| A forwarded write got `42501` during a handover. | About 1 in 700 under load. The simulator's check excuses any `42501` once the placement has changed. | Fixed: it gets `55T02`. |
+| An `AFTER` trigger whose name sorts before `RI_` runs after the foreign keys' checks and actions. DDL may change a table that a `FOR` loop is reading. | Beside PostgreSQL. | Both are open: [the first](bugs/after_trigger_runs_after_foreign_keys.md), [the second](bugs/ddl_changes_table_under_loop.md). |
+
+The random faults found no wrong answer, as in the last round.
+
+## Beside faults
+
+Faults were killed, paused, wiped and cut-off nodes, ports that were killed, paused or cut off, cut links and thin lines.
+
+| what | runs | result |
+| --- | --- | --- |
+| `together.py` and its draft: all forms of booking on three voyages, with `apply`, DDL and backups | Eight of 40 to 60 s, with 17,300 requests, under both settings of `outages` | Nothing lost, doubled, out of order or stale. Its control is caught. Up to 780 commits of a run were in windows. |
+| The booking desk, with counters, and then windows | Two of 60 s, 20,807 attempts | No flag. |
+| Forwarded inserts, blocks and COPY, with timeouts and cancels, to a port, a group and a home table | A live handover, a lost port with a standby, and faults while `apply` takes the right away: 2,803 requests | Each at most once, each refusal certain, and the next read saw each. |
+| A write 500 to 900 ms after a cut that soon heals | Sound and slowed lines, and 20 idle ports, also one way | None committed, except under `"carry"`. No stale plan after 16 failovers beside idle pairs. |
+| Sums by long scans, both ways and by index, beside moves, large updates and wiped nodes | 2,600 | All right. |
+| `power_loss`, `ledger_under_faults`, with every entry thrifty | 12 losses of power, 15 other faults | Held. |
+| `tests/upgrade/from` the real 9dc97aed | One, at `f74783ad` | All 5,935 acknowledged writes kept. |
+
+**Weak spots.** No booking under `busy_columns` was seen to use its waiver at this load, so that only shows that it does no harm there. The full mesh had three ports, where the sparing ways of many ports are off.
+
+## By hand
+
+- **Counters:** 22 ways to show the number, each with 23 ways to write it back, around another booking. Each lost no update, or was refused. So were 170 of those pairs when forwarded.
+- **Beside PostgreSQL 15:** about 400 hard statements on MERGE, materialized views, grouping sets, enums, domains, triggers, handlers, time zones and temporary tables. Besides the table's last row, two error cases, one `pg_typeof`, and the order of two tables' triggers under one `WITH` differed.
+- **Across ports:** labels renamed and domains narrowed beside an open block; triggers made and dropped beside a writer, each row judged by its position; triggers that change a row's owner; constraints made in `DO`, with and without a handler;
+  materialized views and triggers through a restore and a lost port. Nothing was wrong.
+
+Two things are as documented, but may surprise. A `REFRESH` under a narrow scope leaves a narrow view for every reader. And the later of two overlapping blocks gets `55T06` and not `55T05` if it has computed other values, which is more usual when they are forwarded.
+
+## The changed tests
+
+All were as strict for what they checked before, but one: the script of one slow disk lost its bound on the worst wait at the slow node itself.
+The loosened judges of forwarded writes in `verify` and the replay test, and the swapped expectations of `0A000`, were judged only by their descriptions.
