@@ -27,5 +27,8 @@ before a run whether the schema may change, and only the text tells it. So DDL i
 
 ## Not done
 
-Constraint triggers, `INSTEAD OF`, event triggers, `session_replication_role`, and `COMMIT` in a procedure. Triggers have not run under
-faults: they rest on what functions already promise.
+Constraint triggers, `INSTEAD OF`, event triggers, `session_replication_role`, `COMMIT` in a procedure, and `ALTER PROCEDURE ... RENAME`.
+What triggers and time zones cost a booking that uses neither was not measured.
+
+Of six applications that were then tried at one site, Alembic, Prisma and django-pghistory pass. n8n stops at `PRIMARY KEY USING INDEX`, and
+Procrastinate at `SKIP LOCKED`. Airflow's set-up gets `40001` in a transaction that it does not retry.
