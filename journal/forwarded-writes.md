@@ -63,3 +63,11 @@ Directus then takes three minutes to make its schema, since each change of it ne
 - *What a kind of call draws can be remembered for a version of the schema.* Reserving values changes that version.
 - *A session's program has only its client's statements.* A ROLLBACK TO adds a call, which the owner refused. The replay test found that at its first run with guests.
 - *An owner that refuses rows which it does not write has met a second owner's.* Or it has just handed them over (`forwarded_write_meets_handover`).
+
+## What is left
+
+- A block on a busy row at its owner can lose without end, since it has no lease.
+- Advisory locks stay at the client's site, so a connection that holds one cannot forward. A job queue that relies on them must connect to the owner.
+- A transaction that writes nothing asks its owners one after another, where it could ask all at once.
+- A dead host means `40003`, also under a request id, where the sender could repeat it.
+- Only the sender's `top` lists a forwarded transaction. The owner has counts in its status, and no metric.
