@@ -55,5 +55,5 @@ The new bound failed twice in its first 1,000 seeds. Both were true overstatemen
 
 Both cost only time, and were seen only in the simulator.
 
-- In seed 785001444, also after `b3349b9d`, a block loses three times, starting 0.2 s after its site has restarted. Its retry's COMMIT had to wait for the next tick, which ended its lease. See [the last seeds](last-seeds.md#a-seed-that-still-fails).
+- In seed 785001444, also after `b3349b9d`, a block loses three times, starting 0.2 s after its site has restarted. Its retry's COMMIT had to wait for the next tick, which ended its lease. It has since been [traced and fixed](bugs/fence_ends_a_retrys_lease.md).
 - In the script of a run that holds keys, that run is refused at its own 2 s timeout after 3 of 24 delays. They are 58 ms apart, and 230 long computations are queued beside it.
