@@ -2,7 +2,7 @@
 
 **The problem.** On `dense` at 25,000 a second, `bench --style careful`, `orm` and `locking` had booking p99s of seconds, or never finished.
 The suspect was the hot row, for which all blocks queue. That is half of it. The other half is CPU, and the two feed each other.
-**The targets of 25 and 250 ms are not met.**
+**The targets of 25 and 250 ms are not met.** [Windows](windows.md) came later.
 
 ## The limits
 
