@@ -10,7 +10,7 @@ It now waits first. [The manual](../docs/transactions.md#windows) says what user
 
 - **The wait.** With no trust in clocks, the question takes a link. The partner must get it before it moves to the stop that the block will read below, and such a stop comes once in two phases, of 96 ms each. Its mark takes
   another link. That is 180 ms on average on `dense`, with a p99 near 315, before the block's own 15.
-- **So nearly every block must win its first try.** A retry starts the wait again, and even on cold voyages one booking in twenty would lose at COMMIT. Hence all blocks of a busy shape wait, and not only those on hot rows.
+- **So nearly every block must win its first try.** A retry starts the wait again, and by the rates at which their rows change, one booking in twenty would lose at COMMIT even on cold voyages. Hence all blocks of a busy shape wait, and not only those on hot rows.
 - **The hot row.** A block has it for four round trips and a commit. The busiest needs ten such turns a phase. It can serve from its partners' marks until 10 ms past the phase, which is 60 to 80 ms. So a turn may take 6 to 8 ms.
 
 ## Options
@@ -37,7 +37,7 @@ It now waits first. [The manual](../docs/transactions.md#windows) says what user
 
 The second column also has the rest after last tries, which few of these blocks reach. Ordering by load was timed by itself only in a prototype, on six ports: 435 refusals became none.
 
-**On 32 quiet cores,** with `dense`, 30,000 terminals and a plain build of `80fb7cc2`'s tree with some counts added. Each line is one run of 7 s after 7. The invariants held in all.
+**On 32 quiet cores,** with `dense`, 30,000 terminals and a plain build of `8aba68d6` with [one more fix](bugs/fence_ends_a_retrys_lease.md) and some counts added. Each line is one run of 7 s after 7. The invariants held in all.
 
 | `orm`, unless named | booking p50, p99 | refused | bookings done a second | retries | cancellations' p99 | copies' age, p99 | CPU, µs |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -59,7 +59,7 @@ Those are single runs, of builds that differ in much else.
 
 ## What limits it now
 
-**The machine.** At 25,000 the servers take 23 cores and the load generator 4 more, although a third of the bookings are refused. The generator starts a tenth of its transactions 14 to 18 ms late. All sites' windows open in the same part of a phase, so that work comes in bursts.
+**The machine.** At 25,000 the servers take 23 cores, although a third of the bookings are refused, and the load generator took 3.6 more in [like runs](counters.md). The generator starts a tenth of its transactions 14 to 18 ms late. All sites' windows open in the same part of a phase, so that work comes in bursts.
 
 | at the busiest port | 15,000 | 25,000 |
 | --- | --- | --- |
