@@ -289,6 +289,9 @@ impl Access for Guard<'_> {
         summary: Option<&Summary>,
         packing: Packing,
     ) -> Result<Option<PackedPage>, Stop> {
+        if is_temporary(&scan.0.start) {
+            return Ok(None);
+        }
         let page = in_storage(|| self.inner.scan_packed(scan, summary, packing))?;
         if let Some((page, Notes { reads, .. })) = page.as_ref().zip(self.notes.as_mut()) {
             let rows = page.rows().take(READS_MAX.saturating_sub(reads.len()));

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{
-    Caller, Draws, Engine, Error, Group, Notice, Rights, Severity, Tag, take_changed_rows, take_counter_conflict,
+    Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag, take_changed_rows,
+    take_counter_conflict,
 };
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
@@ -41,7 +42,7 @@ impl Run<'_> {
         let (mut answers, mut answer_bytes) = (Vec::with_capacity(1), 0);
         let (mut draws, mut shortfalls, mut asides) = (Draws::new(&program.filled_stocks), Vec::new(), Vec::new());
         let mut written = crate::audit::Written::new(&program.calls);
-        let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
+        let grantee = match Error::apart(self.admit(program, access))? {
             Ok(grantee) => grantee,
             Err(error) => return Ok(Report::failed(error)),
         };
@@ -120,6 +121,14 @@ impl Run<'_> {
             fence_change(access)?;
         }
         Ok(Report { large_writes: written.large, ..Report::new(answers, End::Done) })
+    }
+
+    /// What must hold before any of its calls.
+    fn admit(&self, program: &Program, access: &mut dyn Access) -> Result<Option<Grantee>, Error> {
+        if let Some((room, holder)) = program.room().zip(program.lock_holder) {
+            room.require_kept(holder, access)?;
+        }
+        rights::grantee_of(program.identity.as_deref(), self.rights, access)
     }
 
     fn caller<'call>(

@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidemark_base::{Access, Direction, Fragment, LayoutId, OwnerId, Span, Stop, TableId};
 
-use crate::advisory::Lock;
+use crate::Error;
+use crate::advisory::{Lock, require_holder};
+use crate::error::{Result, fail, sqlstate};
 
 /// A session's own part of the catalog. Its tables take the serials that follow.
 pub(crate) const CATALOG: Fragment =
@@ -44,6 +46,17 @@ impl Room {
 
     pub fn among(locks: &[Lock]) -> Option<Self> {
         locks.iter().copied().find_map(Self::of)
+    }
+
+    /// One that its session has lost may have been swept, and the name of a table in it would then mean a lasting table.
+    #[cold]
+    pub fn require_kept(self, holder: u64, access: &mut dyn Access) -> Result {
+        if self.lock() == Self::WANTED || Error::apart(require_holder(holder, &[self.lock()], access))?.is_ok() {
+            return Ok(());
+        }
+        let error = fail(sqlstate::LOCK_NOT_AVAILABLE, "this session has lost its temporary tables")
+            .with_detail("Its node was out of touch with the site for too long.");
+        Err(error.with_hint("Send DISCARD TEMP, or connect again.").into())
     }
 
     /// The store's key for the session's `key`.

@@ -45,3 +45,13 @@ fn nothing_lasting_depends_on_a_temporary_table() {
         wire.check(refused, "!0A000; idle");
     }
 }
+
+#[test]
+fn a_long_temporary_table_is_scanned_whole_each_time() {
+    let cluster = Cluster::start("sites = { A = 1 }", "CREATE TABLE lasting (n int PRIMARY KEY)");
+    let mut wire = Wire::connect(&cluster.dsn("A-1"));
+    wire.check("CREATE TEMP TABLE t AS SELECT generate_series(1, 5000) AS n", "SELECT 5000; idle");
+    for _ in 0..4 {
+        assert_eq!(wire.value("SELECT sum(n) FROM t WHERE n % 2 = 0"), "6252500");
+    }
+}
