@@ -169,9 +169,32 @@ fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
         "silent" => time_to_answer(history, attempt) < SILENCE_MAX,
         "40001" | ALREADY_COMMITTED => !request.in_one_piece(),
         "42501" | "55T03" => request.purpose == Purpose::Trespass,
+        "55T02" if request.is_plain_read() && may_await_forwarded_write(history, attempt) => true,
         "55T01" | "55T02" | "57P03" if request.is_plain_read() => !serving,
         _ => is_excusable(code),
     }
+}
+
+/// Whether it reads the rows of a site to which its connection has forwarded a write, and its node has not yet shown that.
+fn may_await_forwarded_write(history: &History, read: &Attempt) -> bool {
+    let earlier = || history.record.attempts.iter().filter(|it| it.end <= read.start);
+    let is_shown = |write: &Attempt, owner: SiteIndex| {
+        let reads_owner =
+            |it: &Attempt| it.request.steps.iter().any(|step| is_written_by(history, step.fragment, owner));
+        let seen = earlier().filter(|it| it.node == read.node && it.request.is_plain_read() && reads_owner(it));
+        write.view().is_some_and(|written| seen.filter_map(Attempt::view).any(|it| it.position >= written.position))
+    };
+    let has_committed = |it: &&Attempt| matches!(it.outcome.code(), None | Some(ALREADY_COMMITTED));
+    earlier().filter(|it| it.connection == read.connection).filter(has_committed).any(|write| {
+        write.request.forwarded_to.is_some_and(|owner| {
+            read.request.steps.iter().any(|step| is_written_by(history, step.fragment, owner))
+                && !is_shown(write, owner)
+        })
+    })
+}
+
+fn is_written_by(history: &History, fragment: usize, site: SiteIndex) -> bool {
+    history.layout.fragments[fragment].writers.contains(&site)
 }
 
 /// How long an attempt waited while both its node and the machine were running.
