@@ -6,13 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidemark_base::{
-    Appointment, Executor, Format, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec,
-    Plan, Rank, SiteId, Stage, Workload,
+    Appointment, Executor, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec, Plan,
+    Rank, SiteId, Stage, Workload,
 };
 use tidemark_wire::change::{Change, Step};
 use tidemark_wire::conduct::Conduct;
 
-use crate::site::Frontier;
 use crate::{Notary, Sender, Tuning};
 
 #[derive(Clone)]
@@ -162,14 +161,6 @@ impl Context {
     /// See [`crate::ClockTuning::many_sites`].
     pub fn has_many_sites(&self) -> bool {
         self.base_plan.placement.site_count() >= self.tuning.clocks.many_sites
-    }
-
-    /// Whether a site with this `frontier` tells its neighbours no more than they need. No clock follows another then.
-    pub fn is_sparing(&self, frontier: &Frontier) -> bool {
-        self.has_many_sites()
-            && self.stage() == Stage::Settled
-            && frontier.has_late_lane()
-            && frontier.changes.course.format >= Format::TWELVE
     }
 
     pub fn step(&self) -> Option<Step> {

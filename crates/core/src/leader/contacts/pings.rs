@@ -187,7 +187,7 @@ impl Contacts {
         if self.due.is_empty() && !is_beat && !sees_awaited {
             return;
         }
-        self.has_rhythm = self.context.is_sparing(pending);
+        self.has_rhythm = self.is_sparing(pending);
         let sight = *sight;
         let visible_through = |site| host.replica.view.frontier.inbox(site).promises.marks.late.min(sight.through);
         if is_beat {

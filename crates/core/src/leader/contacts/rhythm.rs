@@ -17,10 +17,11 @@
 use std::time::Duration;
 
 use tidemark_base::repair::is_far_slower;
-use tidemark_base::{Moment, SiteId};
+use tidemark_base::{Format, Moment, SiteId, Stage};
 use tidemark_wire::message::Ping;
 
 use super::{Contact, Contacts};
+use crate::site::Frontier;
 use crate::tuning::Timeouts;
 
 /// With this many writes to a beat that need the other site, some would probably meet a cut before its detour is found.
@@ -61,6 +62,14 @@ impl Part {
 }
 
 impl Contacts {
+    /// Whether the site, with this `frontier`, tells its neighbours no more than they need. No clock follows another then.
+    pub fn is_sparing(&self, frontier: &Frontier) -> bool {
+        self.context.has_many_sites()
+            && self.context.stage() == Stage::Settled
+            && frontier.has_late_lane()
+            && frontier.changes.course.format >= Format::TWELVE
+    }
+
     /// How much longer than usual the next ping from `site` may take.
     pub fn lull(&self, site: SiteId) -> Duration {
         self.sites.get(&site).map(|contact| contact.rhythm.lull).unwrap_or_default()

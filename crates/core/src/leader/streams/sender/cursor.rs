@@ -129,7 +129,7 @@ impl Cursor {
         }
         self.is_paced = context.has_many_sites() && !late.is_empty();
         self.is_bystander = !self.holds_rows
-            && context.is_sparing(&state.frontier)
+            && contacts.is_sparing(&state.frontier)
             && state.frontier.own.panel.as_ref().is_none_or(|panel| !panel.witnesses.contains(&holder))
             && state.outbox.holders.get(&holder).is_none_or(|it| it.addressed <= self.confirmed)
             && !is_home;
