@@ -59,7 +59,7 @@ or the disk. Separate machines would not share those.
 
 A trial spread the sites' steps over 100 ms. **The booking p99 went from 9.6 to 4.4 ms at 50 a second, and from 27 to 10.4 at 5,000**, with the same CPU and replans no slower.
 It is the commit "trial: sites step at different instants". **It is not safe:** it puts each site's clocks ahead of the time, so lags are understated by as much.
-The sound form takes only the step late, or keeps the clocks behind the time. That should make copies up to 100 ms older. It is the next thing to build.
+The sound form takes only the step late: see [a later entry](calls-and-echoes.md).
 
 ## A wait follows its own links
 
