@@ -11,7 +11,7 @@ and no time was judged. The promises are [P178 to P188](../tests/promises/promis
 | A temporary table that had been swept gave way to the real table of its name. | Reading, and then a cut of 15 s. | Reported before the merge. |
 | A long scan of a temporary table would have missed its room. | Reading two unmerged changes side by side. | Reported before the merge. |
 | A forwarded write got `42501` during a handover. | About 1 in 700 under load. The simulator's check excuses any `42501` once the placement has changed. | Fixed: it gets `55T02`. |
-| An `AFTER` trigger whose name sorts before `RI_` runs after the foreign keys' checks and actions. DDL may change a table that a `FOR` loop is reading. | Beside PostgreSQL. | Both are open: [the first](bugs/after_trigger_runs_after_foreign_keys.md), [the second](bugs/ddl_changes_table_under_loop.md). |
+| An `AFTER` trigger whose name sorts before `RI_` runs after the foreign keys' checks and actions. DDL may change a table that a `FOR` loop is reading. | Beside PostgreSQL. | [The first](bugs/after_trigger_runs_after_foreign_keys.md) is fixed. Still open: [the second](bugs/ddl_changes_table_under_loop.md). |
 
 The random faults found no wrong answer, as in the last round.
 

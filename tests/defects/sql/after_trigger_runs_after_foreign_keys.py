@@ -1,4 +1,4 @@
-"""An AFTER trigger whose name sorts before those of the foreign keys' own runs after them, where PostgreSQL runs it first.
+"""An AFTER trigger whose name sorts before those of the foreign keys' own must run before them, as in PostgreSQL.
 
 Class: wrong answer, mild
 Right outcome: as on PostgreSQL 15, "Early" counts the child that the cascade then deletes, and late does not.
@@ -16,9 +16,16 @@ CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 END $$;
 CREATE TRIGGER "Early" AFTER DELETE ON parents FOR EACH ROW EXECUTE FUNCTION look();
 CREATE TRIGGER late AFTER DELETE ON parents FOR EACH ROW EXECUTE FUNCTION look();
+CREATE FUNCTION adopt() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO parents VALUES (NEW.parent) ON CONFLICT DO NOTHING;
+    RETURN NULL;
+END $$;
+CREATE TRIGGER "Adopt" AFTER INSERT OR UPDATE ON children FOR EACH ROW EXECUTE FUNCTION adopt();
 INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1, 1)"""
 
 with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     sql(connection := connect(sites["A"]), SCHEMA)
     seen = sql(connection, "DELETE FROM parents; SELECT * FROM seen ORDER BY name")
-verdict(seen != [("Early", 1), ("late", 0)], f"the triggers saw {seen}")
+    sql(connection, "INSERT INTO children VALUES (2, 2), (3, 3); UPDATE children SET parent = 4")
+    parents = sql(connection, "SELECT count(*) FROM parents")
+verdict((seen, parents) != ([("Early", 1), ("late", 0)], [(3,)]), f"the triggers saw {seen}, and made {parents} parents")

@@ -156,11 +156,13 @@ impl<'run> Machine<'run> {
         if !write.table.rules_on_trial.is_empty() {
             self.try_kept_keys(write, key, None)?;
         }
+        let first_note = self.key_changes.notes.len();
         if let Some(references) = &write.references {
             let changes = key_changes(references, Some((key, self.row(write))), None, Earlier::Committed)?;
             self.add_key_changes(changes)?;
         }
-        self.triggers_of(write).map_or(Ok(()), |triggers| self.after_row(write, triggers, Event::Delete, Value::Null))
+        self.triggers_of(write)
+            .map_or(Ok(()), |triggers| self.after_row(write, triggers, Event::Delete, Value::Null, first_note))
     }
 
     /// Notes that the row in the slots is being written at `key`, in place of any `old` one.

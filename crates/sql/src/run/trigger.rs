@@ -1,8 +1,8 @@
 //! Fires triggers. Only the statement that writes a row does so. Copies get its writes, the triggers' among them, as rows.
 //!
 //! A `BEFORE` trigger is called as a function of its statement would be. An `AFTER` trigger waits among the notes of
-//! [`super::references`] until the statement ends, in PostgreSQL's order: row by row, each row's foreign keys first, and what a
-//! cascade adds after all that.
+//! [`super::references`] until the statement ends, in PostgreSQL's order: row by row, a row's triggers and foreign keys by name, and
+//! what a cascade adds after all that.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -19,6 +19,9 @@ use crate::catalog::Event;
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Firing, Triggers, Write, WriteKind};
 use crate::{Group, scope};
+
+/// In PostgreSQL a foreign key is a set of triggers, whose names begin so.
+const NAME_OF_KEYS: &str = "RI_ConstraintTrigger_";
 
 /// A call of an `AFTER` trigger that is due.
 pub struct DueCall {
@@ -86,6 +89,10 @@ impl DueCall {
         let is_for_same_rows =
             self.transitions.as_ref().zip(other.transitions.as_ref()).is_none_or(|(one, other)| Rc::ptr_eq(one, other));
         !self.firing.is_for_each_row && is_same && is_for_same_rows
+    }
+
+    fn precedes_keys(&self) -> bool {
+        matches!(&self.firing.facts[0], Value::Text(name) if &**name < NAME_OF_KEYS)
     }
 
     pub fn is_for_statement(&self) -> bool {
@@ -179,8 +186,16 @@ impl Machine<'_> {
     }
 
     /// Makes the `AFTER` triggers due for the row in the slots. `old` is the row that an update replaces.
+    /// The notes of its foreign keys are those from `first_note` on.
     #[inline(never)]
-    pub fn after_row(&mut self, write: &Write, triggers: &Triggers, event: Event, old: Value) -> Result {
+    pub fn after_row(
+        &mut self,
+        write: &Write,
+        triggers: &Triggers,
+        event: Event,
+        old: Value,
+        first_note: usize,
+    ) -> Result {
         let has_transitions = triggers.firings.iter().any(|it| it.event == event && it.has_transitions);
         if !has_transitions && triggers.of(event, false, true).next().is_none() {
             return Ok(());
@@ -194,7 +209,13 @@ impl Machine<'_> {
                 all.push(row.clone());
             }
         }
-        self.make_due(write, triggers, event, true, rows)
+        let key_notes = self.key_changes.notes.len() - first_note;
+        self.make_due(write, triggers, event, true, rows)?;
+        let notes = &mut self.key_changes.notes[first_note..];
+        let is_early = |note: &&Note| matches!(note, Note::Trigger(call) if call.precedes_keys());
+        let early = notes[key_notes..].iter().take_while(is_early).count();
+        notes[..key_notes + early].rotate_right(early);
+        Ok(())
     }
 
     pub fn row_as_value(&mut self, write: &Write, triggers: &Triggers) -> Result<Value> {

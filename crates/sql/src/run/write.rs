@@ -290,9 +290,10 @@ impl<'run> Machine<'run> {
         let mut entries = self.entries(write, &key, 0..write.table.indexes.len())?;
         let pending = match (self.conflict(write, insert, &key, &mut entries)?, &insert.conflict) {
             (None, _) => {
+                let first_note = self.key_changes.notes.len();
                 self.note_written(write, None, &key)?;
                 if let Some(triggers) = triggers {
-                    self.after_row(write, triggers, Event::Insert, Value::Null)?;
+                    self.after_row(write, triggers, Event::Insert, Value::Null, first_note)?;
                 }
                 Pending {
                     value: self.encode_value(write)?,
@@ -445,11 +446,12 @@ impl<'run> Machine<'run> {
         if old_entry.is_some() && self.follow_later_key(write, &key, old_entry.as_ref())? {
             key = self.encode_key(write)?;
         }
+        let first_note = self.key_changes.notes.len();
         if let Some(old_row) = &old_row {
             self.note_written(write, Some((old_key, old_row)), &key)?;
         }
         if let Some(triggers) = triggers {
-            self.after_row(write, triggers, Event::Update, old_value)?;
+            self.after_row(write, triggers, Event::Update, old_value, first_note)?;
         }
         let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
         let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied())?);
