@@ -71,5 +71,3 @@ Directus then takes three minutes to make its schema, since each change of it ne
 - A transaction that writes nothing asks its owners one after another, where it could ask all at once.
 - A dead host means `40003`, also under a request id, where the sender could repeat it.
 - Only the sender's `top` lists a forwarded transaction. The owner has counts in its status, and no metric.
-- A read of the owner's rows and a third site's stalled copy is refused on the writing connection. It should go on with a WARNING, as after a local write.
-  `verify --forward` found that with seed 1584032382, and still objects once the node has shown the write.

@@ -18,7 +18,7 @@ use tidemark_sql::setting::{WRITE_OWNERS, changed};
 use super::local::LocalResult;
 use super::{DroppedCalls, Ending, Receipt, Transaction};
 use crate::forwarding::Memory;
-use crate::job::{Attempt, INLINE_BYTES_MAX, Progress};
+use crate::job::{Attempt, INLINE_BYTES_MAX, Progress, done};
 
 /// A rehearsal waits this long for a copy, or for a round trip if that is longer. Then the owner is the quicker way.
 const COPY_WAIT_MAX: Duration = Duration::from_millis(200);
@@ -92,7 +92,7 @@ impl Transaction {
             match &mut progress {
                 Progress::Done(LocalResult::NeedsLeader) if !is_block => return Progress::Done(self.scout(attempt)),
                 Progress::Done(LocalResult::Ran { receipt, copies_read, .. })
-                    if self.must_see_forwarded_write(receipt, copies_read) => {}
+                    if done!(self.must_see_forwarded_write(receipt, copies_read, attempt)) => {}
                 Progress::Done(LocalResult::Ran { report, is_fruitless_write, .. }) if self.route.away.is_some() => {
                     let is_fruitless_write = std::mem::take(is_fruitless_write);
                     let needs_owner = self.needs_owner(report, is_fruitless_write);
@@ -277,24 +277,40 @@ impl Transaction {
 
     /// Whether it has read the rows of a site from before a write that was forwarded there, and has been set to run again.
     ///
-    /// Its own connection's write it must see, even if the copy has stalled. One of its node's it waits for too, since a pool may
-    /// give a client another connection for the next read. A block spares that wait for the copies that bookings read.
-    fn must_see_forwarded_write(&mut self, receipt: &Receipt, read_on_view: &CopiesRead) -> bool {
+    /// For its own connection's write, that site's copy must catch up. Beside another copy that has stalled, the read goes back with a
+    /// warning, as after a local write. A write of its node's it waits for too, since a pool may give a client another connection for
+    /// the next read. A block spares that wait for the copies that bookings read.
+    fn must_see_forwarded_write(
+        &mut self,
+        receipt: &Receipt,
+        on_view: &CopiesRead,
+        attempt: &Attempt,
+    ) -> Progress<bool> {
         let Some(memory) = self.route.memory.as_ref().filter(|_| self.demands.exactly_at.is_none()) else {
-            return false;
+            return Progress::Done(false);
         };
-        let (mut own, mut of_node) = (None, None);
-        for (fragment, _) in self.interactive.as_ref().map_or(read_on_view, |it| it.copies_read()).iter() {
+        let (mut missed, mut of_node) = (Vec::new(), None);
+        for (fragment, _) in self.interactive.as_ref().map_or(on_view, |it| it.copies_read()).iter() {
             let Some(site) = self.location.plan.destination(self.location.site, fragment) else { continue };
-            own = own.max(memory.own.get(&site).copied());
+            missed.extend(memory.own.get(&site).filter(|&&own| own > receipt.position).map(|&own| (own, fragment)));
             let is_for_bookings = self.interactive.is_some() && self.holding_mode(fragment) != Some(Mode::Report);
             of_node =
                 of_node.max(memory.of_node.get(&site).copied().filter(|_| !is_for_bookings && !self.has_answered()));
         }
-        let own = own.filter(|&it| it > receipt.position && Some(it) > self.demands.read.freshness.after);
-        let of_node = of_node.filter(|&it| it > receipt.position.max(self.demands.read.previous));
-        self.stay_after(own);
-        own.max(of_node).inspect(|&position| self.restart_from(position)).is_some()
+        let wanted = missed.iter().map(|&(own, _)| own).max().max(of_node);
+        if let Some(position) = wanted.filter(|&it| it > receipt.position.max(self.demands.read.previous)) {
+            self.restart_from(position);
+            return Progress::Done(true);
+        }
+        for (own, fragment) in missed {
+            let request = ReadRequest { freshness: Freshness { max_lag: None, after: Some(own) }, ..self.demands.read };
+            let probe = attempt.read(Workload::Read, request, |access| access.get(&fragment.prefix()).map(drop));
+            if !matches!(probe, Progress::Done(_)) {
+                self.restart_from(own);
+            }
+            done!(probe);
+        }
+        Progress::Done(false)
     }
 
     fn holding_mode(&self, fragment: Fragment) -> Option<Mode> {

@@ -8,6 +8,8 @@ use crate::record::{Attempt, MILLISECOND, NodeIndex, Outcome, Phase, Purpose, SE
 
 /// How long after a cut writes may still commit.
 const CUT_NOTICE: Time = 500 * MILLISECOND;
+/// How long after a fault a copy may still be short of a new write.
+const CATCHING_UP: Time = 2 * SECOND;
 /// How long a request may stay unanswered at a node that runs.
 const SILENCE_MAX: Time = 5 * SECOND;
 
@@ -175,7 +177,8 @@ fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
     }
 }
 
-/// Whether it reads the rows of a site to which its connection has forwarded a write, and its node has not yet shown that.
+/// Whether it reads the rows of a site to which its connection has forwarded a write, and a fault of those two sites may have kept
+/// that from its node. No third site's fault is an excuse.
 fn may_await_forwarded_write(history: &History, read: &Attempt) -> bool {
     let earlier = || history.record.attempts.iter().filter(|it| it.end <= read.start);
     let is_shown = |write: &Attempt, owner: SiteIndex| {
@@ -184,11 +187,21 @@ fn may_await_forwarded_write(history: &History, read: &Attempt) -> bool {
         let seen = earlier().filter(|it| it.node == read.node && it.request.is_plain_read() && reads_owner(it));
         write.view().is_some_and(|written| seen.filter_map(Attempt::view).any(|it| it.position >= written.position))
     };
+    let is_disturbed = |write: &Attempt, owner: SiteIndex| {
+        let nodes = [owner, history.site_of(read.node)].map(|site| history.layout.nodes_of(site)).concat();
+        let is_since = |it: &&Phase| it.end + CATCHING_UP >= write.start && it.start <= read.end;
+        history.record.phases.iter().filter(is_since).any(|Phase { faults, .. }| {
+            let is_together = |node: &NodeIndex| faults.cut_off.contains(node) == faults.cut_off.contains(&read.node);
+            !reach::surely_reaches(history.layout, faults, read.node, owner)
+                || !nodes.iter().all(|node| reach::is_serving(faults, *node) && is_together(node))
+        })
+    };
     let has_committed = |it: &&Attempt| matches!(it.outcome.code(), None | Some(ALREADY_COMMITTED));
     earlier().filter(|it| it.connection == read.connection).filter(has_committed).any(|write| {
         write.request.forwarded_to.is_some_and(|owner| {
             read.request.steps.iter().any(|step| is_written_by(history, step.fragment, owner))
                 && !is_shown(write, owner)
+                && is_disturbed(write, owner)
         })
     })
 }

@@ -175,6 +175,19 @@ fn the_next_read_is_refused_rather_than_miss_the_write() {
 }
 
 #[test]
+fn a_third_sites_stalled_copy_refuses_no_read_after_a_forwarded_write() {
+    let mut it = start("copies.pools.C = ['B']\nsettings = { order = ['A', 'C', 'B'] }");
+    let (session, at_c) = (it.open_at_follower("B"), it.leader("C"));
+    let both = "SELECT count(*) FROM customers, (SELECT count(*) FROM pools WHERE owner = 'C') AS stalled";
+    it.cluster.inject(Fault::Crash(at_c)).unwrap();
+    it.pass(millis(4000));
+    assert_eq!(it.ask(session, ADD), "INSERT 0 1");
+    let replies = it.ask(session, both);
+    assert!(replies.contains("WARNING") && replies.contains("[0]; SELECT 1"), "{replies}");
+    assert_eq!(it.ask(session, "SELECT count(*) FROM customers"), "[1]; SELECT 1");
+}
+
+#[test]
 fn a_flood_of_forwarded_writes_leaves_the_owner_room_for_its_own() {
     let mut mix = Mix::quiet(plan_of("sites = { A = 3, B = 1 }\nlinks.A.B = 20\naccepts_writes.A = ['B']"));
     // All of the flood would fit at the gateway many times over with the usual bound.
