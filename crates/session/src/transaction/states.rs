@@ -112,6 +112,8 @@ struct Execution {
     queueings: u8,
     /// See [`Report::other_destinations`].
     other_destinations: Vec<tidemark_base::SiteId>,
+    /// Whether another site has kept its answer under its request id. A repeat may get that, so it can no longer be said to have failed.
+    is_recorded_elsewhere: bool,
 }
 
 struct FinishedRun {
@@ -136,6 +138,7 @@ impl State {
             doubted_failure: None,
             queueings: 0,
             other_destinations: Vec::new(),
+            is_recorded_elsewhere: false,
         };
         if execution.transaction.is_repeating {
             return execution.ask_if_repeat(None);
@@ -270,6 +273,7 @@ impl CheckingRequestId {
                 }
                 _ => return proceed(execution),
             },
+            _ if execution.is_recorded_elsewhere => return State::Concluded(Conclusion::InDoubt),
             _ if lock_error.as_ref().is_some_and(outranks_refusal) => return proceed(execution),
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
             Outcome::Refused(refusal) => refusal,

@@ -156,6 +156,7 @@ impl AskingOwners {
         let (site, records) = self.question();
         let finished = match submission.outcome {
             Outcome::Finished(finished) => finished,
+            _ if self.execution.is_recorded_elsewhere => return State::Concluded(Conclusion::InDoubt),
             Outcome::Unknown if records => return State::Concluded(Conclusion::InDoubt),
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
             Outcome::Unknown => return refused_at(Some(site), Refusal::Unreachable(site)),
@@ -165,7 +166,7 @@ impl AskingOwners {
         };
         let is_away = self.execution.transaction.route.away.is_some();
         match encoding::decode::<Report>(&finished.answer) {
-            Ok(Report { end: End::Done, .. }) => {}
+            Ok(Report { end: End::Done, .. }) => self.execution.is_recorded_elsewhere |= records,
             // No attempt of this role can have run there.
             Ok(Report { end: End::Failed(error), .. })
                 if error.code == tidemark_value::sqlstate::INSUFFICIENT_PRIVILEGE && !is_away => {}
@@ -175,6 +176,9 @@ impl AskingOwners {
             }
             // Each site has ids of its own, and this request writes nothing there.
             Ok(Report { end: End::RequestIdTaken(_), .. }) if !is_away => {}
+            Ok(Report { end: End::Failed(_), .. }) if self.execution.is_recorded_elsewhere => {
+                return State::Concluded(Conclusion::InDoubt);
+            }
             Ok(Report { end: End::Failed(error), .. }) => return State::failed(error),
             Ok(report) => {
                 let mut receipt = Receipt::of_leader(finished);

@@ -188,6 +188,24 @@ fn a_third_sites_stalled_copy_refuses_no_read_after_a_forwarded_write() {
 }
 
 #[test]
+fn a_request_whose_id_an_owner_has_used_up_is_not_said_to_have_failed() {
+    let mut it = start(&format!("copies.pools.A = ['B']\n{NO_COPIES}"));
+    let (at_a, at_b) = (it.open_at_follower("A"), it.open_at_follower("B"));
+    let nothing = "INSERT INTO bookings (owner, id) SELECT 'B', 1 FROM pools WHERE owner = 'A' AND free < 0";
+    let mut doubts = 0;
+    for timeout in (10..500).step_by(30) {
+        let id = format!("SET LOCAL tidemark.request_id = 'r{timeout}'");
+        it.ask(at_b, &format!("SET statement_timeout = {timeout}"));
+        let replies = it.ask(at_b, &format!("{id}; {nothing}"));
+        it.pass(millis(500));
+        let is_used = it.ask(at_a, &format!("{id}; {ADD}")).contains("!55T06");
+        assert!(!(is_used && replies.contains("!57014")), "{timeout} ms: {replies}");
+        doubts += usize::from(is_used && replies.contains("!40003"));
+    }
+    assert!(doubts > 0, "no timeout came between the owner's record and this site's");
+}
+
+#[test]
 fn a_flood_of_forwarded_writes_leaves_the_owner_room_for_its_own() {
     let mut mix = Mix::quiet(plan_of("sites = { A = 3, B = 1 }\nlinks.A.B = 20\naccepts_writes.A = ['B']"));
     // All of the flood would fit at the gateway many times over with the usual bound.
