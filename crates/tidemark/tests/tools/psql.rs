@@ -48,7 +48,7 @@ fn describing_commands_print_what_they_print_for_postgres() {
         (r"\d+ pools", "pools_free_check"),
         (r"\l", "UTF8"),
         (r"\l+", "UTF8"),
-        (r"\dx", "(0 rows)"),
+        (r"\dx", "plpgsql"),
         (r"\dn", "public"),
         (r"\du+", "desk"),
     ] {
