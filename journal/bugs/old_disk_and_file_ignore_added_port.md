@@ -15,3 +15,5 @@ We had thought that no wait could help, since the call may come at any time. But
 **Cost.** One optional field, in format 11. A cluster of one site serves 1.35 s later after all its nodes have restarted. If the port's call takes longer than that, the site serves until it comes.
 
 **Test.** `tests/defects/disks/old_disk_and_file_ignore_added_port.py`, and `a_strangers_keepsake_counts_only_with_the_secret` in `server/src/peer/handshake.rs`.
+
+**It came back once.** When a leader began to send before it applies, that second flush dialed without the keepsake, and was always the first to dial. The script caught it. Both now dial through one function.

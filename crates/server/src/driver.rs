@@ -130,19 +130,16 @@ impl Driver {
             self.has_news = false;
             self.services.disk.expect(self.node.begin_poll(now, &mut outputs));
             self.carry_out_all(&mut outputs);
-            self.services.network.flush(clock::now(), |peer| self.services.switchboard.dial(peer));
+            self.services.network.flush(clock::now(), |peer| {
+                dial(peer, &self.node, &self.services.directory, &self.services.switchboard)
+            });
             // The log's thread may take this one's core, so the messages go first.
             self.begin_log_writes();
             self.services.disk.expect(self.node.finish_poll(now, &mut outputs));
             self.carry_out_all(&mut outputs);
             self.begin_log_writes();
         }
-        let dial = |peer: tidemark_base::NodeId| {
-            if let Some(keepsake) = self.node.keepsake_of(peer.site) {
-                self.services.directory.note_keepsake(peer.site, keepsake);
-            }
-            self.services.switchboard.dial(peer)
-        };
+        let dial = |peer| dial(peer, &self.node, &self.services.directory, &self.services.switchboard);
         let patience = self.node.patience();
         self.services.network.flush_with(clock::now(), patience, dial);
         self.services.network.keep_in_touch(now, dial);
@@ -311,4 +308,12 @@ impl Driver {
     fn reply_to(&mut self, ticket: Ticket) -> oneshot::Sender<Outcome> {
         self.replies.remove(&ticket).expect("a request gets exactly one outcome")
     }
+}
+
+/// Every call shows what this site has of the other's stream, so that one on an old disk finds out.
+fn dial(peer: tidemark_base::NodeId, node: &Node, directory: &Directory, switchboard: &Arc<Switchboard>) {
+    if let Some(keepsake) = node.keepsake_of(peer.site) {
+        directory.note_keepsake(peer.site, keepsake);
+    }
+    switchboard.dial(peer)
 }
