@@ -57,6 +57,9 @@ No cancellation was refused in any. The last five differ by less than the two pl
 `workloads/hot-row`, which has no windows, did not suffer. On four single nodes of a busy machine, `block` with eight clients a port went from 126 to 232 changes a second, and `for-update` from 147 to 374. One client a port had 18 and 21, and 32 and 33.
 Those are single runs, of builds that differ in much else.
 
+**Not timed on a quiet machine:** any rate between 15,000 and 25,000; and `locking`, busy columns or a pause at a rate that fits. In the simulator's three ports, busy columns more than halve the median,
+and clients that pause 2 ms get only the hot row's bookings refused, each try within a second.
+
 ## What limits it now
 
 **The machine.** At 25,000 the servers take 23 cores, although a third of the bookings are refused, and the load generator took 3.6 more in [like runs](counters.md). The generator starts a tenth of its transactions 14 to 18 ms late. All sites' windows open in the same part of a phase, so that work comes in bursts.
