@@ -9,3 +9,5 @@ The script below shows the same without the restart that the seed had just befor
 **Fix.** A COMMIT under a lease that stops the clock is not judged again for a read of a copy that the request for the lease has made. That request came after the block began, and has passed the rule.
 
 **Test.** `a_fence_that_comes_during_a_retrys_lease_...` in `crates/simulator/tests/promises/hot_sessions.rs`.
+
+**The same for a group's row.** The first fix left those out, and seed 976 then lost three times on one that its block only read. They now pass too, unless the request expected to write them, which excuses a read from the rule.

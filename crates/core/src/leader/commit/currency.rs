@@ -121,9 +121,12 @@ impl Currency {
                 });
                 let is_excused = || floor.is_some() || assurance.is_none() || contacts.is_silent(look.env.now, writer);
                 // The request for the lease has passed the rule for its own reads. A fence that has come since would only hide that.
+                // But a group's row that it was to write has passed only as a write.
                 let has_passed = || {
-                    let is_copy = leased_at.is_some() && !mode.is_writable();
-                    keys.is_some_and(|keys| is_copy && leases.has_rehearsed(it, keys, read_summary))
+                    keys.filter(|&keys| {
+                        leased_at.is_some() && !(mode.is_writable() && leases.has_expected_write(it, keys))
+                    })
+                    .is_some_and(|keys| leases.has_rehearsed(it, keys, read_summary))
                 };
                 if floor.is_none_or(|floor| floor >= at) && !(goes_on_stale && is_excused()) && !has_passed() {
                     look.at_rows(Use { writer, fragment, mode, summary, keys, is_waived }, floor);

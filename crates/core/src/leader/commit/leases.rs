@@ -63,6 +63,8 @@ struct Lease {
     reads: Reads,
     /// The rows that others may change all the same. Those that it has deferred are not among its `rows` yet.
     open_rows: Vec<Bytes>,
+    /// All the rows that its request has named or written.
+    expected_writes: Vec<Bytes>,
     has_deferred: bool,
     is_retry: bool,
     /// When the request for it came, if there was one.
@@ -93,14 +95,22 @@ impl Leases {
         }
     }
 
-    /// Gives a lease to the block that `join` speaks for, which has just run and read `reads`. The lease takes over the
-    /// request's fences, and leaves it those of any earlier lease to lift. If the block has a pass, that says `until` when.
-    pub fn grant(&mut self, env: &Environment, join: &mut Transaction, mut reads: Reads, until: Option<Moment>) {
+    /// Gives a lease to the block that `join` speaks for, which has just run with these `reads` and `written` keys. The
+    /// lease takes over the request's fences, and leaves it those of any earlier lease to lift. If the block has a pass, that says
+    /// `until` when.
+    pub fn grant(
+        &mut self,
+        env: &Environment,
+        join: &mut Transaction,
+        (mut reads, written): (Reads, Vec<Bytes>),
+        until: Option<Moment>,
+    ) {
         let (now, frontier) = (env.now, &env.pending.frontier);
         let (locker, mut rows) =
             join.joining().map(|(locker, rows)| (locker, rows.to_vec())).expect("it asked for a place");
         // Only a short run lists these among its reads.
         rows.iter().for_each(|key| reads.push(Read::whole(Keys::One(key))));
+        let expected_writes = [&rows[..], &written].concat();
         let open_rows = rows.iter().filter(|key| !join.wants_alone(key)).cloned().collect();
         rows.retain(|key| !join.deferred.contains(key));
         let tuning = &self.context.tuning;
@@ -126,6 +136,7 @@ impl Leases {
             rows,
             reads,
             open_rows,
+            expected_writes,
             has_deferred: !join.deferred.is_empty(),
         };
         tracing::debug!(?locker, ?lease.lane, lease.is_retry, lease.stops_clock, "a lease begins");
@@ -158,6 +169,7 @@ impl Leases {
             rows: Vec::new(),
             reads: Reads::default(),
             open_rows: Vec::new(),
+            expected_writes: Vec::new(),
             has_deferred: false,
             is_retry: false,
             asked_at: None,
@@ -239,6 +251,12 @@ impl Leases {
             _ => false,
         };
         it.locker().and_then(|locker| self.leases.get(&locker)).is_some_and(|lease| lease.reads.iter().any(is_same))
+    }
+
+    /// Whether that request expected to write the row.
+    pub fn has_expected_write(&self, it: &Transaction, keys: Keys) -> bool {
+        let lease = it.locker().and_then(|locker| self.leases.get(&locker));
+        lease.is_some_and(|lease| lease.expected_writes.iter().any(|row| keys.contains(row)))
     }
 
     /// Ends the lease of `locker`, and returns its fences to be lifted.

@@ -183,8 +183,9 @@ impl Scheduler {
         }
         // A block whose answers no longer hold is about to be told so, and its rows would be wasted on it.
         let joined = it.joining().map(|(locker, _)| locker).filter(|_| !has_lost);
-        let grant =
-            joined.and_then(|locker| self.give_rows(env, locker, it, ran.reads)).or_else(|| self.give_pass(env, it));
+        let grant = joined
+            .and_then(|locker| self.give_rows(env, locker, it, (ran.reads, ran.discarded)))
+            .or_else(|| self.give_pass(env, it));
         if let Some(next) = it.locker().and_then(|locker| self.row_queues.next_after(locker)) {
             self.late.fences.hand_on(env.now, &mut it.late_claim, next);
         }
@@ -223,13 +224,13 @@ impl Scheduler {
         env: &mut Environment,
         locker: LockerId,
         it: &mut Transaction,
-        reads: Reads,
+        used: (Reads, Vec<bytes::Bytes>),
     ) -> Option<Box<RowGrant>> {
         // An early answer waits for the present, and a lease would be over before its client had heard of it.
         let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
         let until = self.windows.note_rows_given(env.now, locker);
         if self.row_queues.grant(env.now, locker, it, until) && is_at_present {
-            self.leases.grant(env, it, reads, until);
+            self.leases.grant(env, it, used, until);
         }
         it.queueing = None;
         // In the early lane, other sites may be waiting for this entry.
