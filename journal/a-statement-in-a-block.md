@@ -30,15 +30,18 @@ If so, removing functions one by one will not halve it.
 This is a likely loop, and **not a proven one**. In six runs its retries and the copies' age rose with its latency: 1,446 retries and a p99 age of 136 ms at a median of 15 ms, but 3,302 and 372 at 38.
 A slower block more often meets a replaced plan. Its retry gets a lease, and so do the next blocks that begin alike. Each lease held the site's late clock, which delays its partners, and each retry adds CPU to a full machine.
 [Windows](windows.md) limit that hold to 10 ms for all but a last try. None of our six runs collapsed even without that.
+The loop through CPU is still there: [on a slow host](counters.md#on-a-slow-host-they-collapse), blocks with counters collapsed in all five runs, with windows.
 
 ## Not taken from [the shelved work](shelved-work.md)
 
-Its shedding of blocks acts on leases that windows have replaced. Its chains of runs pay only above 10,000 runs a second at one site, and the busiest has 4,000. We measured neither.
+Its shedding of blocks acts on leases that windows have replaced. Its chains of runs pay only above 10,000 runs a second at one site, and the busiest has 4,000. We measured neither,
+and that collapse says that some shedding of blocks is still needed.
 
 ## To try next
 
-1. The guided build, which saved 11 to 14% elsewhere. It has not been timed with counters.
-2. Answer `BEGIN` without entering the session's machinery, and share an answer's columns instead of copying them.
-3. Send a COMMIT's statements by id. It now carries every text, which the leader decodes and looks up.
-4. Let a client thread that has just answered poll briefly before it sleeps, while cores are to spare. That would test the guess about caches.
-5. Put the driver on another machine. It takes 3.6 cores, and its own delay counts twelve times in a booking.
+1. Bound the blocks that a node has under way while its statements are slow, and refuse the rest at their first statement.
+2. The guided build, which saved 11 to 14% elsewhere. It has not been timed with counters.
+3. Answer `BEGIN` without entering the session's machinery, and share an answer's columns instead of copying them.
+4. Send a COMMIT's statements by id. It now carries every text, which the leader decodes and looks up.
+5. Let a client thread that has just answered poll briefly before it sleeps, while cores are to spare. That would test the guess about caches.
+6. Put the driver on another machine. It takes 3.6 cores, and its own delay counts twelve times in a booking.

@@ -34,10 +34,24 @@ The cells are a booking's p50 / p99 in ms, and then the servers' µs for each tr
 | | | 630, 609, 653 | 613, 612, 731 |
 | the cores' wait for their host, s | | 2.8, 0.8, 2.2 | 1.5, 0.8, 8.0 |
 
-So counters end the refusals, and `wide` is at its target on a quiet host. **Blocks miss theirs, by three to four times at the median and more at the p99.**
+So on a quiet host counters end the refusals, and `wide` is at its target. **Blocks miss theirs, by three to four times at the median and more at the p99.**
 
-**Not timed at peak:** `locking --counters`, `function` beside the old build, and any of these since windows came. With four ports at 400 a second,
-every booking of `locking --counters` was local, and none was refused. Time those first.
+### On a slow host they collapse
+
+The only runs of a later build, `c89bdaf9`, fell on a slow and noisy host. The old build's `function` took 900 µs there, against the usual 620, and the cores waited for 18 to 29 s in 28.
+
+| style | `dab5d59b`, before counters | `c89bdaf9` |
+| --- | --- | --- |
+| `function`: p50 / p99 | 13.9 / 50, 14.9 / 84, 19.2 / 90 | 10.7 / 48, 13.2 / 156, without the hottest voyage; the third was lost |
+| its µs | 896, 901, 894 | 892, 893, 839 |
+| `orm --counters`: refused, of about 42,000 bookings | | **14,862, 14,613**, with medians of 4.6 s |
+| `locking --counters` | | **15,766, 14,276, 16,125**, with medians of 4.6 to 6.1 s |
+
+The invariants held. At that host's speed the blocks need about 33 cores in the servers alone, so overload explains the refusals. **But these runs cannot rule out a regression** since the table above,
+and `locking --counters` has never run at peak on a good host. Time those first.
+
+Overload is also handled badly. Only about half the bookings were done, cancellations were refused too, and there were about 1.2 retries for each booking done, at 1,600 to 1,750 µs a transaction.
+Blocks that have begun get so slow that they lose. Admitting fewer would keep them short.
 
 ## What limits it now
 
