@@ -318,7 +318,7 @@ def judge_all(owners):
     order, at_backup, due = place(owners), None, []
     waiting = refusals(order)
     with postgres() as judge:
-        [judge.run(text) for text in SCHEMA]
+        [judge.run(text.replace(" WITH (tidemark.owner_column = o)", "")) for text in SCHEMA]
         for entry in order:
             if backups and not at_backup and entry["position"] > backups[-1][0]:
                 at_backup = contents(judge.rows, owners)
