@@ -1,15 +1,15 @@
 # Checking counters, windows, forwarded writes and the new SQL
 
 A model that had written none of this read each piece's promises and code, and tried to break it on real processes, often before it was merged. It had three busy cores, so the load was light, some 25 to 90 requests a second,
-and no time was judged. The promises are [P178 to P188](../tests/promises/promises.md#new-ways-to-write).
+and no time was judged. The promises are [P178 to P189](../tests/promises/promises.md#new-ways-to-write).
 
 ## What was found
 
 | find | how | what became of it |
 | --- | --- | --- |
 | A forwarded request sold the last seat. Its repeat saw "sold out", and joined another owner's waiting list too. | Reading: only a repeat that wrote nothing asked the owners. | [Fixed](forwarded-writes.md) before the merge. Attempts that overlap are left, and the README names that. |
-| A temporary table that had been swept gave way to the real table of its name. | Reading, and then a cut of 15 s. | Reported before the merge. |
-| A long scan of a temporary table would have missed its room. | Reading two unmerged changes side by side. | Reported before the merge. |
+| A temporary table that had been swept gave way to the real table of its name. | Reading, and then a cut of 15 s. | [Fixed](bugs/lost_temporary_table_means_real_one.md). |
+| A scan of a temporary table ended after 128 rows, since packs knew nothing of its room. | Reading two unmerged changes side by side. They then merged without a conflict, and it happened. | Fixed: `a_long_temporary_table_is_scanned_whole_each_time`. |
 | A forwarded write got `42501` during a handover. | About 1 in 700 under load. The simulator's check excuses any `42501` once the placement has changed. | Fixed: it gets `55T02`. |
 | An `AFTER` trigger whose name sorts before `RI_` runs after the foreign keys' checks and actions. DDL may change a table that a `FOR` loop is reading. | Beside PostgreSQL. | [The first](bugs/after_trigger_runs_after_foreign_keys.md) is fixed. Still open: [the second](bugs/ddl_changes_table_under_loop.md). |
 
@@ -31,6 +31,18 @@ Faults were killed, paused, wiped and cut-off nodes, ports that were killed, pau
 
 **Weak spots.** No booking under `busy_columns` was seen to use its waiver at this load, so that only shows that it does no harm there. The full mesh had three ports, where the sparing ways of many ports are off.
 
+## After the last changes
+
+| at | what ran | result |
+| --- | --- | --- |
+| `51c5e948` | `together`, and the desk | Held. |
+| `642002df` | `together` under both settings, and the forwarded inserts beside faults | Held. |
+| `bc5cf409` | `fresh_plans` with two lanes and with `"carry"`, `overlaps`, `pipelines`, `mixed_summaries`, `mixed_two_lanes` | Held. |
+| Its draft | `together` and the desk under both settings, and `tests/upgrade/from` | Held. All 5,850 acknowledged writes were kept. |
+
+`mixed_summaries` first failed by its own error. Since a text key needs `tidemark.owner_column`, all the `mixed` checks had given that option to PostgreSQL, and so judged nothing. CI does not run them.
+The other checks of `tests/promises`, new seeds and any run at peak were no part of this.
+
 ## By hand
 
 - **Counters:** 22 ways to show the number, each with 23 ways to write it back, around another booking. Each lost no update, or was refused. So were 170 of those pairs when forwarded.
@@ -42,5 +54,7 @@ Two things are as documented, but may surprise. A `REFRESH` under a narrow scope
 
 ## The changed tests
 
-All were as strict for what they checked before, but one: the script of one slow disk lost its bound on the worst wait at the slow node itself.
-The loosened judges of forwarded writes in `verify` and the replay test, and the swapped expectations of `0A000`, were judged only by their descriptions.
+All were as strict for what they checked before, but one: the script of one slow disk lost its bound on the worst wait at the slow node itself. That bound is back, and holds: 21 to 26 ms, against 28 to 64 with no thrift. It goes by chance, and had failed once at 32 against 28.5.
+A fixed bound of 38 ms was tried first, and the run with no thrift broke it.
+The judge of `verify` was once made to excuse [a read that was wrongly refused](bugs/forwarded_write_gets_reads_refused.md), and was tightened again with the fix.
+The other loosened judges of forwarded writes in `verify` and the replay test, and the swapped expectations of `0A000`, were judged only by their descriptions.

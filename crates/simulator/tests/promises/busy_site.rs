@@ -89,15 +89,18 @@ fn one_slow_disk_costs_a_busy_site_only_a_few_entries_two_milliseconds() -> Scri
             let roles = cluster.roles(TOP);
             cluster.inject(Fault::SlowDisk(roles[slow], millis(100)))?;
             let writes = write_steadily(&mut cluster, &roles, 600)?;
-            // The slow node's own clients also wait for its store, by chance for up to 35 ms. That would hide all else.
+            // The slow node's own clients also wait for its store, by chance for tens of milliseconds. That would hide all else.
             let [own, others] = [true, false].map(|is_own| {
                 let chosen = writes.iter().enumerate().filter(|(number, _)| (number % 3 == slow) == is_own);
                 latencies(&mut cluster, &Vec::from_iter(chosen.map(|(_, write)| *write)))
             });
-            let summary = [latencies(&mut cluster, &writes)?[300], own?[100], others?[399]];
+            let own = own?;
+            let summary = [latencies(&mut cluster, &writes)?[300], own[100], own[199], others?[399]];
             cluster.finish().map(|_| summary)
         });
-        let ([median, own, worst], [eager_median, eager_own, eager_worst]) = (thrifty?, eager?);
+        let ([median, own, own_worst, worst], [eager_median, eager_own, eager_own_worst, eager_worst]) =
+            (thrifty?, eager?);
+        assert!(own_worst < eager_own_worst + millis(3), "slow {slow}: {own_worst:?} against {eager_own_worst:?}");
         assert!(own < eager_own + millis(3), "slow {slow}: {own:?} against {eager_own:?} at its own node");
         assert!(median < eager_median + millis(1), "slow {slow}: {median:?} against {eager_median:?}");
         assert!(worst < eager_worst + millis(3), "slow {slow}: {worst:?} against {eager_worst:?}");
