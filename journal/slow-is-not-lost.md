@@ -61,6 +61,10 @@ Real TCP, on three cores of a shared machine, with a debug build. One run each u
 | 14 ports under `"carry"`: the slow port; the load; a minute's cut and a return at 10 Mbit/s | 0%, 0%, 0% | 0%, 0%; back in 3.2 s | all |
 | Six ports, 5 MB of random text beside 3 Mbit/s, from the top and from the bottom of the order | 0.1%, 0.2% | **over half, for 14 s** | all |
 
+Two more runs on 14 ports, with the invariants, refused nothing beside the slow port or the load. A return under `"carry"` took 3.3 s. At a round trip of 1.5 s, under 5% were refused from 11 to 12 s
+after the return, where the first run needed 13. A killed leader left a gap of 0.15 to 0.22 s, and 0.17 to 0.22 s before these changes. A link that was cut twice for a second refused nothing, as before.
+But after four such cuts, or just after the long line, it refused 3 to 23% of that port's bookings. A link with a history is searched later on purpose, but **the earlier program was not run that far.**
+
 Three idle ports, back with a round trip of 1.5 s: without the spacing, every write that began 12 s later committed, and with it every write from 8.5 to 9.5 s (three runs each).
 
 The simulator's example `bad_lines`, with 400 ms of jitter for 30 s. No run had an election.
@@ -76,6 +80,8 @@ The other messages at 100 ports rose by a fifth meanwhile, and by a tenth once a
 
 ## What went wrong
 
-- The check of amplification needs to know what is usual. It restarts each leader and counts again. Five seeds in 600 then failed, and we traced four. In two, a comparison of copies fell into the first count. In two, the restart set
+- The check of amplification needs to know what is usual. It restarts each leader and counts again. Seven seeds in 800 then failed, and we traced four. In two, a comparison of copies fell into the first count. In two, the restart set
   a wrong clock right, after which two marks shared a packet. Those kinds of message are now allowed for.
+- About 2,500 fresh seeds ran with the new faults, on several builds. One failed the check of freshness: a COMMIT counted from its lease although the clock had moved on, which is mended.
+  On one build `--carry` seed 20 had a change of the schema wait 8.2 s through the steps of several changes of placement, with no fault of a line. That is not mended.
 - We expected compression to be what saved the other ports. Slices and the new silence do that. Compression saves the thin port itself, and halves the load's time.
