@@ -135,7 +135,13 @@ struct Covering {
     offered_at: Moment,
     review_at: Moment,
     /// While the log and the offer are as wanted. Nothing is reviewed until these change.
-    settled_on: Option<cover::Grounds>,
+    settled_on: Option<Grounds>,
+}
+
+/// All of a frontier that the wanted cover depends on.
+struct Grounds {
+    late: Arc<BTreeMap<tidemark_base::Fragment, tidemark_wire::promises::LateFragment>>,
+    rest: (tidemark_base::Position, tidemark_base::Format, bool),
 }
 
 /// Both sides of [`assurances`], with one other site.

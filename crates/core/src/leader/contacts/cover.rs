@@ -5,24 +5,16 @@
 //!
 //! Format 11 has no cover in its log. A new leader there takes all to be covered but the late lane's tables, of which only their summaries are.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Format, Fragment, Lane, LayoutId, Moment, Position, Tick};
+use tidemark_base::{Format, Lane, LayoutId, Moment, Tick};
 use tidemark_wire::cover::{Assurance, Cover};
 use tidemark_wire::event::Event;
-use tidemark_wire::promises::LateFragment;
 
-use super::{Assurances, Contacts, Covering};
+use super::{Assurances, Contacts, Covering, Grounds};
 use crate::context::Context;
 use crate::leader::pending::Pending;
 use crate::site::Frontier;
-
-/// All of a frontier that the wanted cover depends on.
-pub(super) struct Grounds {
-    late: Arc<BTreeMap<Fragment, LateFragment>>,
-    rest: (Position, Format, bool),
-}
 
 impl Grounds {
     fn of(frontier: &Frontier) -> Self {
