@@ -23,7 +23,6 @@ use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::StreamKey;
 
 use self::clock_offset::ClockOffset;
-use self::rhythm::Rhythm;
 use self::time_lead::TimeLead;
 use super::contacts::interest::Interest;
 use crate::Term;
@@ -136,6 +135,27 @@ struct Covering {
     review_at: Moment,
     /// While the log and the offer are as wanted. Nothing is reviewed until these change.
     settled_on: Option<Grounds>,
+}
+
+/// The state of [`rhythm`], with one other site.
+#[derive(Default)]
+struct Rhythm {
+    /// Whether this site is the one to call, if both need the contact.
+    calls_by_plan: bool,
+    needs_proof: bool,
+    planned_round_trip: Duration,
+    /// The greatest age that a proof has lately had when it came.
+    proof_age: Duration,
+    /// What the other site's last ping said: within what time the next would follow, and whether it needs the contact.
+    promised: Option<Duration>,
+    is_wanted: bool,
+    /// How much longer that is than at the usual pace.
+    lull: Duration,
+    /// When its last call came.
+    called_at: Moment,
+    /// Whether this site's last ping kept the rhythm, and when the next must go if it was a call.
+    is_kept: bool,
+    call_at: Option<Moment>,
 }
 
 /// All of a frontier that the wanted cover depends on.
@@ -296,11 +316,11 @@ impl Contacts {
         let contact = self.sites.entry(site).or_default();
         if now >= contact.needed_until {
             let round_trip = self.context.plan.round_trip(self.context.site, site);
-            let silence = self.context.tuning.timeouts.silence;
+            let borne = self.context.tuning.timeouts.silence;
             // A change of schema calls every site at once, so the handshakes also wait for each other.
-            let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + silence;
+            let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + borne;
             // It has had no chance to answer yet.
-            let is_connected = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) < silence);
+            let is_connected = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) < borne);
             let connected_at = if is_connected { now } else { now + time_to_connect };
             contact.answered_at = connected_at + round_trip;
             self.due.insert(site);

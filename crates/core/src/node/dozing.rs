@@ -10,16 +10,16 @@ use tidemark_wire::message::Body;
 use super::Node;
 use crate::Input;
 
-/// What a member's message does bring for the leader is noted where that is taken in.
-pub(super) fn may_concern_leader(input: &Input) -> bool {
-    match input {
-        Input::Message { message, .. } => !matches!(message.0, Body::Member { .. }),
-        Input::LogSynced(_) | Input::WallClock(_) => false,
-        _ => true,
-    }
-}
-
 impl Node {
+    /// What a member's message does bring for the leader is noted where that is taken in.
+    pub(super) fn may_concern_leader(input: &Input) -> bool {
+        match input {
+            Input::Message { message, .. } => !matches!(message.0, Body::Member { .. }),
+            Input::LogSynced(_) | Input::WallClock(_) => false,
+            _ => true,
+        }
+    }
+
     /// Whether it must be polled without any news. It measures a slow log by its polls, up to the one that brings the commit.
     pub(super) fn is_leader_due(&self, now: Moment) -> bool {
         let prompt = self.context.tuning.clocks.entry_interval;

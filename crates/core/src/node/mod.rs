@@ -140,7 +140,7 @@ impl Node {
 
     pub fn handle(&mut self, now: Moment, input: Input) -> Result<(), DiskError> {
         self.note_running(now);
-        self.has_news_for_leader |= dozing::may_concern_leader(&input);
+        self.has_news_for_leader |= Self::may_concern_leader(&input);
         match input {
             Input::Message { from, message } => {
                 let handled = self.handle_direct_message(now, from, message.0);

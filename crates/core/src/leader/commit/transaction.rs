@@ -22,11 +22,10 @@ use super::early::fences::Claim;
 use super::last_run::LastRun;
 use super::late::fences::LateClaim;
 use super::waiting::Blocker;
-use super::windows::WindowWanted;
 use crate::leader::intents::IntentClaim;
 use crate::run::Ran;
 use crate::site::Limit;
-use crate::{CopiesRead, LockerId, Queueing, Reliance, RowUses, Sender};
+use crate::{CopiesRead, LockerId, Queueing, Reliance, RowUses, Sender, Window};
 
 const LAST_TRIES_AWAITED_MAX: u8 = 3;
 
@@ -114,6 +113,20 @@ pub(in crate::leader) enum State {
     Waiting(Blocker),
     /// It is running on another thread.
     InBackground,
+}
+
+/// What a request for a window keeps while it waits.
+pub(in crate::leader) struct WindowWanted {
+    pub locker: LockerId,
+    pub rows: Vec<Bytes>,
+    /// Set while its window is open at this tick, and it has not been let in.
+    pub held_back_at: Option<Tick>,
+}
+
+impl WindowWanted {
+    pub fn new(Window { locker, rows }: Window) -> Self {
+        Self { locker, rows, held_back_at: None }
+    }
 }
 
 impl Transaction {

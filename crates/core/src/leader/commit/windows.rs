@@ -21,10 +21,10 @@ use bytes::Bytes;
 use tidemark_base::{Moment, Tick};
 
 use super::environment::Decision;
-use super::transaction::Transaction;
+use super::transaction::{Transaction, WindowWanted};
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
-use crate::{LockerId, Outcome, Refusal, Window};
+use crate::{LockerId, Outcome, Refusal};
 
 /// Enough for one to be ready whenever the row comes free, although some find that they need not write it.
 const PASSES_FOR_ROW_MAX: usize = 4;
@@ -45,14 +45,6 @@ pub(in crate::leader) struct Windows {
     /// From a pass to its COMMIT, and from a deferred row's grant to the same.
     block_time: Estimate,
     row_time: Estimate,
-}
-
-/// What a request for a window keeps while it waits.
-pub(in crate::leader) struct WindowWanted {
-    pub locker: LockerId,
-    pub rows: Vec<Bytes>,
-    /// Set while its window is open at this tick, and it has not been let in.
-    held_back_at: Option<Tick>,
 }
 
 struct Pass {
@@ -79,12 +71,6 @@ struct Crowd {
 /// Follows the upper quartile of some times. A few slow clients do not move it.
 #[derive(Clone, Copy)]
 struct Estimate(Duration);
-
-impl WindowWanted {
-    pub fn new(Window { locker, rows }: Window) -> Self {
-        Self { locker, rows, held_back_at: None }
-    }
-}
 
 impl Windows {
     pub fn new(context: Arc<Context>) -> Self {

@@ -20,32 +20,12 @@ use tidemark_base::repair::is_far_slower;
 use tidemark_base::{Format, Moment, SiteId, Stage};
 use tidemark_wire::message::Ping;
 
-use super::{Contact, Contacts};
+use super::{Contact, Contacts, Rhythm};
 use crate::site::Frontier;
 use crate::tuning::Timeouts;
 
 /// With this many writes to a beat that need the other site, some would probably meet a cut before its detour is found.
 const WRITTEN_FROM: f32 = 0.2;
-
-#[derive(Default)]
-pub(super) struct Rhythm {
-    /// Whether this site is the one to call, if both need the contact.
-    calls_by_plan: bool,
-    needs_proof: bool,
-    planned_round_trip: Duration,
-    /// The greatest age that a proof has lately had when it came.
-    proof_age: Duration,
-    /// What the other site's last ping said: within what time the next would follow, and whether it needs the contact.
-    promised: Option<Duration>,
-    is_wanted: bool,
-    /// How much longer that is than at the usual pace.
-    pub lull: Duration,
-    /// When its last call came.
-    called_at: Moment,
-    /// Whether this site's last ping kept the rhythm, and when the next must go if it was a call.
-    pub is_kept: bool,
-    pub call_at: Option<Moment>,
-}
 
 /// A site's part in the rhythm, with the longest time between two calls.
 #[derive(Clone, Copy)]
