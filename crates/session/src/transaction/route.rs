@@ -89,10 +89,17 @@ impl Transaction {
             }
             self.demands.rehearses_for = self.route.site();
             let mut progress = self.run_locally(ending, has_caught_up, attempt);
+            if let Progress::Done(LocalResult::Ran { receipt, copies_read, .. }) = &progress {
+                match self.must_see_forwarded_write(receipt, copies_read, attempt) {
+                    Progress::Done(true) => continue,
+                    Progress::Done(false) => {}
+                    Progress::Wait(refusal, awaited) => progress = Progress::Wait(refusal, awaited),
+                    Progress::MoveTo(pool) => return Progress::MoveTo(pool),
+                    Progress::Refused(refusal) => return Progress::Refused(refusal),
+                }
+            }
             match &mut progress {
                 Progress::Done(LocalResult::NeedsLeader) if !is_block => return Progress::Done(self.scout(attempt)),
-                Progress::Done(LocalResult::Ran { receipt, copies_read, .. })
-                    if done!(self.must_see_forwarded_write(receipt, copies_read, attempt)) => {}
                 Progress::Done(LocalResult::Ran { report, is_fruitless_write, .. }) if self.route.away.is_some() => {
                     let is_fruitless_write = std::mem::take(is_fruitless_write);
                     let needs_owner = self.needs_owner(report, is_fruitless_write);
@@ -302,6 +309,8 @@ impl Transaction {
             self.restart_from(position);
             return Progress::Done(true);
         }
+        // A group's rows stall with any member, which may be a third site.
+        missed.retain(|(_, fragment)| self.location.plan.placement.writers(fragment.owner).len() == 1);
         for (own, fragment) in missed {
             let request = ReadRequest { freshness: Freshness { max_lag: None, after: Some(own) }, ..self.demands.read };
             let probe = attempt.read(Workload::Read, request, |access| access.get(&fragment.prefix()).map(drop));

@@ -187,9 +187,9 @@ fn may_await_forwarded_write(history: &History, read: &Attempt) -> bool {
         let seen = earlier().filter(|it| it.node == read.node && it.request.is_plain_read() && reads_owner(it));
         write.view().is_some_and(|written| seen.filter_map(Attempt::view).any(|it| it.position >= written.position))
     };
-    let is_disturbed = |write: &Attempt, owner: SiteIndex| {
+    let is_disturbed = |owner: SiteIndex| {
         let nodes = [owner, history.site_of(read.node)].map(|site| history.layout.nodes_of(site)).concat();
-        let is_since = |it: &&Phase| it.end + CATCHING_UP >= write.start && it.start <= read.end;
+        let is_since = |it: &&Phase| it.end + CATCHING_UP >= read.start && it.start <= read.end;
         history.record.phases.iter().filter(is_since).any(|Phase { faults, .. }| {
             let is_together = |node: &NodeIndex| faults.cut_off.contains(node) == faults.cut_off.contains(&read.node);
             !reach::surely_reaches(history.layout, faults, read.node, owner)
@@ -201,7 +201,7 @@ fn may_await_forwarded_write(history: &History, read: &Attempt) -> bool {
         write.request.forwarded_to.is_some_and(|owner| {
             read.request.steps.iter().any(|step| is_written_by(history, step.fragment, owner))
                 && !is_shown(write, owner)
-                && is_disturbed(write, owner)
+                && is_disturbed(owner)
         })
     })
 }
