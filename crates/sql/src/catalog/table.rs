@@ -287,7 +287,7 @@ impl Table {
     }
 
     pub fn indexes_with_entries(&self) -> impl Iterator<Item = TableId> {
-        self.indexes.iter().filter(|index| index.rule.is_none()).map(|index| index.id)
+        self.indexes.iter().chain(&self.retired_indexes).filter(|index| index.rule.is_none()).map(|index| index.id)
     }
 
     /// A number that it keeps for life.
