@@ -106,13 +106,19 @@ impl Check<'_> {
             "42501" if message.ends_with("has been retired") => {
                 self.placements.iter().any(|placement| placement.is_retired(attempt.node.site))
             }
+            // Its own site has yet to hear of that owner.
+            "42501" if request.is_forwarded && message.contains("is not a site or a group") => {
+                let owner = message.split('"').nth(1).unwrap_or_default();
+                self.placements.iter().any(|placement| placement.owner_named(owner).is_none())
+            }
             "42501" | "55T03" if request.is_forwarded => {
-                let (sites, placement) = ([attempt.node.site, request.site], self.placements[0]);
-                let is_barred = |it: &Statement| match it {
-                    Statement::Sum(_) => cannot_sum(placement, sites, it),
-                    _ => !may_read(placement, request.site, request, it),
+                let is_barred = |placement: &&Placement| {
+                    request.statements.iter().any(|it| match it {
+                        Statement::Sum(_) => cannot_sum(placement, [attempt.node.site, request.site], it),
+                        _ => !may_read(placement, request.site, request, it),
+                    })
                 };
-                self.placements.len() > 1 || has_moved(request, attempt) || request.statements.iter().any(is_barred)
+                code == "55T03" && has_moved(request, attempt) || self.placements.iter().any(is_barred)
             }
             // It has gone after rows that its site lacks, and has written a group's there.
             "42501"
