@@ -58,3 +58,18 @@ All were as strict for what they checked before, but one: the script of one slow
 A fixed bound of 38 ms was tried first, and the run with no thrift broke it.
 The judge of `verify` was once made to excuse [a read that was wrongly refused](bugs/forwarded_write_gets_reads_refused.md), and was tightened again with the fix.
 The other loosened judges of forwarded writes in `verify` and the replay test, and the swapped expectations of `0A000`, were judged only by their descriptions.
+
+## The checks that forwarding had widened
+
+Several checkers were widened for forwarded writes after they had failed. Someone who wrote none of them read each diff, and tried the reads after a forwarded write by hand.
+
+| check | what it would have hidden | now |
+| --- | --- | --- |
+| `verify`, a read's `55T02` | [The very bug](bugs/forwarded_write_gets_reads_refused.md) that had made it fail. | Only within 2 s of a fault at the owner or the reader. |
+| The simulator, `42501` and `55T03` | Any of them once the placement had changed, which is in two thirds of the seeds. | Each needs its cause. One had to be added: the sender has not yet heard of the owner. |
+| The replay test, `42501` | Any that a guest got. | It must say "may not write". That is still wide, and any `55T03` of a guest passes. |
+
+The hand tests found two more refusals, both mended without a test of their own: a group's rows with a third member cut off, and a block on a stalled copy after an earlier forwarded write.
+Those mends shifted one seed onto [an old bug](bugs/last_try_forgets_dropped_index.md). They, and the last wording of the three checks, have had no second look.
+
+A guest's block that is bound to one member of a group, and then writes the group's rows, is told that its site "may not write" them. It has no effect, but the message misleads.
