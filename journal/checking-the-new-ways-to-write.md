@@ -57,7 +57,6 @@ Two things are as documented, but may surprise. A `REFRESH` under a narrow scope
 All were as strict for what they checked before, but one: the script of one slow disk lost its bound on the worst wait at the slow node itself. That bound is back, and holds: 21 to 26 ms, against 28 to 64 with no thrift. It goes by chance, and had failed once at 32 against 28.5.
 A fixed bound of 38 ms was tried first, and the run with no thrift broke it.
 The judge of `verify` was once made to excuse [a read that was wrongly refused](bugs/forwarded_write_gets_reads_refused.md), and was tightened again with the fix.
-The other loosened judges of forwarded writes in `verify` and the replay test, and the swapped expectations of `0A000`, were judged only by their descriptions.
 
 ## The checks that forwarding had widened
 
@@ -66,7 +65,7 @@ Several checkers were widened for forwarded writes after they had failed. Someon
 | check | what it would have hidden | now |
 | --- | --- | --- |
 | `verify`, a read's `55T02` | [The very bug](bugs/forwarded_write_gets_reads_refused.md) that had made it fail. | Only within 2 s of a fault at the owner or the reader. |
-| The simulator, `42501` and `55T03` | Any of them once the placement had changed, which is in two thirds of the seeds. | Each needs its cause. One had to be added: the sender has not yet heard of the owner. |
+| The simulator, `42501` and `55T03` | Any of them once the placement had changed, which is in two thirds of the seeds. | Each needs its cause. The first narrowing went too far, and two causes were put back after seeds had failed: the sender has not yet heard of the owner, and a client that has moved to another site writes an owner's rows and a group's (seed 820). |
 | The replay test, `42501` | Any that a guest got. | It must say "may not write". That is still wide, and any `55T03` of a guest passes. |
 
 The hand tests found two more refusals, both mended without a test of their own: a group's rows with a third member cut off, and a block on a stalled copy after an earlier forwarded write.

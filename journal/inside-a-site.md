@@ -100,3 +100,15 @@ Three sites at 5,400 a second on the quiet machine, with three cores for each no
 | Entries 1 ms apart | 0.2 to 0.5 ms of the median | It costs CPU and the p99 on a shared disk. |
 
 Together these do not reach 450 µs. That needs fewer wake-ups, so terminals at the leader ([130 µs](a-short-path.md)) or longer gaps between entries, which the median forbids.
+
+## All together
+
+`f538d883` and `f783eb3f` alternately, on 32 quiet cores: `dense` at 25,000 a second, 6 s after 5. The later one also has windows, forwarding and the new SQL. The invariants held in all.
+
+| | booking p50, ms | p99, ms | CPU, µs |
+| --- | --- | --- | --- |
+| `function`, before | 3.40; 3.44; 3.36 | 13.1; 8.6; 8.2 | 586; 619; 604 |
+| `function`, after | 3.09; 2.99; 3.10 | 7.5; 7.7; 7.6 | 638; 607; 633 |
+| `orm --counters`, after | 22; 14; 30 | 397; 58; 4,645, with 49 refused | 951; 916; 984 |
+
+So the CPU has not fallen, and the 5% of huge pages does not show. They have yet to be timed by themselves as merged.

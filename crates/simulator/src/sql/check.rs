@@ -118,7 +118,9 @@ impl Check<'_> {
                         _ => !may_read(placement, request.site, request, it),
                     })
                 };
-                code == "55T03" && has_moved(request, attempt) || self.placements.iter().any(is_barred)
+                // From another site, its owner's rows and a group's may belong in two places.
+                let may_follow_move = code == "55T03" || message.contains("one transaction may not");
+                may_follow_move && has_moved(request, attempt) || self.placements.iter().any(is_barred)
             }
             // It has gone after rows that its site lacks, and has written a group's there.
             "42501"
