@@ -5,8 +5,9 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, getrlimit};
+use serde::{Deserialize, Serialize};
 use tidemark_harness::Endpoints;
 use tokio::io::BufReader;
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
@@ -34,10 +35,13 @@ pub struct Fleet {
 }
 
 /// All that one run gave.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Measured {
     pub sites: BTreeMap<String, SiteTally>,
-    pub timeline: Vec<TimelinePoint>,
+    /// Each second from the start of the warm-up, with the cores that the servers used in it.
+    pub seconds: Vec<(Second, f64)>,
+    /// The most by which a driver's times may be off, once they are on the first host's clock.
+    pub clock_doubt: Duration,
     pub server_cpu_seconds: f64,
     pub driver_cpu_seconds: f64,
 }
@@ -53,11 +57,32 @@ struct Worker {
     replies: BufReader<ChildStdout>,
 }
 
+impl Measured {
+    /// Adds what another machine's driver measured in the same run.
+    pub fn add(&mut self, other: &Self) {
+        other.sites.iter().for_each(|(site, tally)| self.sites.entry(site.clone()).or_default().add(tally));
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Default::default);
+        for ((second, cores), (other, other_cores)) in self.seconds.iter_mut().zip(&other.seconds) {
+            second.add(other);
+            *cores += other_cores;
+        }
+        self.clock_doubt = self.clock_doubt.max(other.clock_doubt);
+        self.server_cpu_seconds += other.server_cpu_seconds;
+        self.driver_cpu_seconds += other.driver_cpu_seconds;
+    }
+}
+
 impl Fleet {
-    pub async fn start(options: &Options, freight: &Freight, endpoints: &Endpoints, seed: u64) -> Result<Self> {
+    pub async fn start(
+        options: &Options,
+        own_sites: &[String],
+        freight: &Freight,
+        endpoints: &Endpoints,
+        seed: u64,
+    ) -> Result<Self> {
         let traffic = Traffic { mix: options.mix.clone(), skew: options.skew, style: options.style };
         let mut sites = Vec::new();
-        for site in &options.sites {
+        for site in own_sites {
             let (share, mut target) = (freight.topology.shares[site], endpoints.nodes(site)?);
             let settings = [
                 (options.at_leader, PREFER_LEADER),
@@ -71,7 +96,9 @@ impl Fleet {
                 sites.push(Part { site: site.clone(), target, terminals: (0..count).collect(), share });
             }
         }
-        ensure!(!sites.is_empty(), "no site has any transaction to run; see --mix and --sites");
+        if sites.is_empty() {
+            return Ok(Self { workers: Vec::new(), terminals: 0 });
+        }
         let terminals = sites.iter().map(|site| site.terminals.len()).sum();
         let rate = options.rate.iter().copied().fold(0.0, f64::max) * sites.iter().map(|site| site.share).sum::<f64>();
         let count = worker_count(options, terminals, sites.len(), rate);
@@ -107,7 +134,7 @@ impl Fleet {
             CpuSample { servers: Usage::of(&servers), workers: Usage::of(&pids) }
         };
         let (mut measured, mut before) = (Measured::default(), sample());
-        for number in 1..=schedule.load_seconds() {
+        for number in (1..=schedule.load_seconds()).take_while(|_| !pids.is_empty()) {
             let mut second = Second::default();
             for reply in self.replies().await? {
                 let Reply::Second(part) = reply else { bail!("a worker is out of step") };
@@ -120,7 +147,7 @@ impl Fleet {
                 measured.driver_cpu_seconds += now.workers.seconds_since(&before.workers);
             }
             eprintln!("{point}");
-            measured.timeline.push(point);
+            measured.seconds.push((second, point.server_cores));
             before = now;
         }
         for reply in self.replies().await? {

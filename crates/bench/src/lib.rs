@@ -4,42 +4,56 @@
 //! arrivals take no notice of answers, a transaction is timed from when it was due, and one that is refused or
 //! never finishes counts as an endless wait.
 //!
-//! This process is the coordinator. It loads and checks through `admin`, and has a `fleet` of `worker` processes hold
-//! the terminals. Each keeps a `tally`, and the sum becomes the `report`. Only `freight` knows the schema.
+//! This process is a `driver`. It loads and checks through `admin`, and has a `fleet` of `worker` processes hold the
+//! terminals. Each keeps a `tally`, and the sum becomes the `report`. Drivers on several `hosts` keep in step through a
+//! `meeting`. Only `freight` knows the schema.
 
 mod admin;
 mod cpu;
+mod driver;
 mod faults;
 mod fleet;
 mod freight;
+mod hosts;
+mod meeting;
 mod options;
+mod phases;
 mod report;
 mod spare_cores;
 mod tally;
 mod worker;
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
-use tidemark_harness::{Control, Endpoints, TemporaryCluster, Topology, interrupted};
-use tokio::time::Instant;
+use clap::Args;
+use tidemark_harness::{TemporaryCluster, Topology, interrupted};
 
-use crate::admin::Admin;
-use crate::fleet::Fleet;
+use crate::driver::{Driver, Results, control};
 use crate::freight::Freight;
-use crate::freight::invariants::Account;
-pub use crate::freight::network::Network;
+use crate::freight::network::Network;
+use crate::hosts::Placement;
 pub use crate::options::Options;
-use crate::report::Report;
-use crate::tally::Ledger;
-use crate::worker::messages::Schedule;
 
-/// Time for every worker to hear of a run before it starts.
-const NOTICE: Duration = Duration::from_millis(200);
+/// The command line of `tidemark network`.
+#[derive(Args)]
+pub struct NetworkOptions {
+    /// In place of a made-up network: a cluster file, or one that `bench` has built in, such as dense
+    #[arg(conflicts_with_all = ["ports", "nodes", "partners", "seed"])]
+    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    network: Network,
+    #[command(flatten)]
+    placement: Placement,
+}
+
+impl NetworkOptions {
+    pub fn to_toml(&self) -> Result<String> {
+        let text = self.cluster.as_deref().map_or_else(|| Ok(self.network.to_toml()), |it| cluster_text(Some(it)))?;
+        if self.placement.hosts.is_empty() { Ok(text) } else { self.placement.apply(&text) }
+    }
+}
 
 /// Fails if the benchmark could not be run, or an invariant is broken.
 pub fn run(mut options: Options) -> Result<()> {
@@ -58,15 +72,11 @@ pub fn run(mut options: Options) -> Result<()> {
     if options.sites.is_empty() {
         options.sites = topology.sites.clone();
     }
-    // Small enough for any reader of the JSON to keep it exact.
-    let seed = *options.seed.get_or_insert_with(|| rand::random::<u32>().into());
-    let bench = Bench { freight: Arc::new(Freight::new(topology, options.records)), options: &options, seed };
+    hosts::check_hosts(&options.hosts)?;
+    ensure!(options.host.iter().all(|host| options.hosts.contains(host)), "--host must be one of --hosts");
+    let bench = Bench { freight: Arc::new(Freight::new(topology, options.records)), options: &options };
     let results = tokio::runtime::Runtime::new()?.block_on(bench.with_cluster(&cluster_text))?;
 
-    if let Some(path) = &options.json {
-        let json = serde_json::to_string_pretty(&results)?;
-        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
-    }
     ensure!(results.violations.is_empty(), "invariants are broken:\n  {}", results.violations.join("\n  "));
     println!("the invariants hold, and the bookings match the answers given");
     if let [_, _, ..] = results.runs[..] {
@@ -83,25 +93,10 @@ pub fn run(mut options: Options) -> Result<()> {
 struct Bench<'a> {
     options: &'a Options,
     freight: Arc<Freight>,
-    seed: u64,
 }
 
-#[derive(Serialize)]
-struct Results<'a> {
-    options: &'a Options,
-    load: Option<Load>,
-    runs: Vec<Report>,
-    violations: Vec<String>,
-}
-
-#[derive(Serialize)]
-struct Load {
-    rows: u64,
-    seconds: f64,
-}
-
-impl<'a> Bench<'a> {
-    async fn with_cluster(&self, cluster_text: &str) -> Result<Results<'a>> {
+impl Bench<'_> {
+    async fn with_cluster(&self, cluster_text: &str) -> Result<Results> {
         if let Some(endpoints_file) = &self.options.endpoints {
             return tokio::select! { stop = interrupted() => stop, results = self.measure(endpoints_file) => results };
         }
@@ -116,89 +111,9 @@ impl<'a> Bench<'a> {
         results.and_then(|results| stopped.map(|()| results))
     }
 
-    async fn measure(&self, endpoints_file: &Path) -> Result<Results<'a>> {
-        let (options, endpoints) = (self.options, Endpoints::read(endpoints_file)?);
-        let admin = Admin::new(&endpoints)?;
-        let load = self.prepare(&admin).await?;
-        let bookings_before = match load {
-            Some(_) => vec![self.freight.initial_bookings(); options.sites.len()],
-            None => admin.count_bookings(&options.sites).await?,
-        };
-        let check = async |ledgers: &BTreeMap<String, Ledger>| {
-            eprintln!("checking the invariants");
-            let ledger = |site| ledgers.get(site).copied().unwrap_or_default();
-            let account =
-                |(site, &bookings_before)| Account { site: String::clone(site), bookings_before, ledger: ledger(site) };
-            let accounts = options.sites.iter().zip(&bookings_before).map(account).collect();
-            admin.settle(&self.freight, accounts, Duration::from_secs(options.settle)).await
-        };
-
-        let mut results = Results { options, load, runs: Vec::new(), violations: Vec::new() };
-        let mut ledgers = BTreeMap::new();
-        // Drivers on other machines may be running already, and then nothing stands still to be checked.
-        let alone = options.sites.len() == self.freight.topology.sites.len();
-        if (results.load.is_some() && alone) || options.seconds == 0 {
-            results.violations = check(&ledgers).await;
-        }
-        if options.seconds > 0 && results.violations.is_empty() {
-            let mut fleet = Fleet::start(options, &self.freight, &endpoints, self.seed).await?;
-            for &rate in &options.rate {
-                results.runs.push(self.run_at(rate, &mut fleet, endpoints_file, &mut ledgers).await?);
-            }
-            drop(fleet);
-            results.violations = check(&ledgers).await;
-        }
-        Ok(results)
+    async fn measure(&self, endpoints_file: &Path) -> Result<Results> {
+        Driver::join(self.options, self.freight.clone(), endpoints_file).await?.measure().await
     }
-
-    async fn prepare(&self, admin: &Admin) -> Result<Option<Load>> {
-        if self.options.no_load {
-            return Ok(None);
-        }
-        let number = self.options.resume_load.unwrap_or_else(rand::random);
-        if self.options.endpoints.is_some() {
-            eprintln!("if the load is cut short, add --resume-load {number} to the same command within 24 hours");
-        }
-        let load_id = format!("bench {number} {}", self.options.records);
-        if !self.options.no_schema {
-            let (listed, own) = (&self.freight.topology.admin_sites, &self.options.sites[0]);
-            admin.create_schema(listed.first().filter(|_| !listed.contains(own)).unwrap_or(own), &load_id).await?;
-        }
-        let began = Instant::now();
-        let rows = admin.load(&self.freight, &self.options.sites, &load_id).await?;
-        let seconds = began.elapsed().as_secs_f64();
-        eprintln!("loaded {rows} rows in {seconds:.1} s");
-        Ok(Some(Load { rows, seconds }))
-    }
-
-    async fn run_at(
-        &self,
-        rate: f64,
-        fleet: &mut Fleet,
-        endpoints_file: &Path,
-        ledgers: &mut BTreeMap<String, Ledger>,
-    ) -> Result<Report> {
-        let Options { warmup, seconds, .. } = *self.options;
-        eprintln!("connecting {} terminals", fleet.terminals);
-        fleet.connect().await?;
-        eprintln!("offering {rate} a second: {warmup} s to warm up, then {seconds} s measured; seed {}", self.seed);
-        let surges = self.options.surge.clone();
-        let schedule = Schedule { start: SystemTime::now() + NOTICE, rate, warmup, seconds, surges };
-        let control = control(endpoints_file)?;
-        let faults = faults::inject(&control, &self.options.fault, Instant::now() + NOTICE, warmup);
-        let (measured, faults) = tokio::try_join!(fleet.run(&schedule, endpoints_file), faults)?;
-        for (site, tally) in &measured.sites {
-            ledgers.entry(site.clone()).or_default().add(tally.ledger);
-        }
-        let report = Report::new(&self.freight, &schedule, measured, faults);
-        println!("{report}");
-        Ok(report)
-    }
-}
-
-/// If `tidemark up` wrote the endpoints, its folder is the one that they are in.
-fn control(endpoints_file: &Path) -> Result<Control> {
-    Ok(Control { dir: std::path::absolute(endpoints_file)?.with_file_name("") })
 }
 
 fn cluster_text(path: Option<&Path>) -> Result<String> {

@@ -31,6 +31,15 @@ pub struct Options {
     /// Load, drive and check only these sites, each with its usual part of the rate and the terminals
     #[arg(long, value_delimiter = ',', requires = "endpoints")]
     pub sites: Vec<String>,
+    /// Drive from all these machines at once. Run the same command on each, with its own --host; the first reports for all
+    #[arg(long, value_delimiter = ',', requires_all = ["endpoints", "host"])]
+    pub hosts: Vec<String>,
+    /// Which of --hosts this machine is. It drives the sites that have nodes on it, and a part of those that have none on any
+    #[arg(long, requires = "hosts")]
+    pub host: Option<String>,
+    /// Where the first of --hosts waits for the others
+    #[arg(long, value_name = "PORT", default_value_t = 4124, requires = "hosts")]
+    pub meeting_port: u16,
     /// Rows that all sites own together
     #[arg(long, default_value_t = 6_000_000)]
     pub records: u64,

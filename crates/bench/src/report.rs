@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 
@@ -22,6 +22,8 @@ const VOYAGES_LISTED: usize = 5;
 #[derive(Serialize)]
 pub struct Report {
     pub rate: f64,
+    /// When the measured window opened, in seconds since 1970.
+    pub opened: f64,
     pub overall: Summary,
     pub kinds: BTreeMap<Kind, Summary>,
     /// The bookings of each port's hottest row, and all the others.
@@ -37,6 +39,8 @@ pub struct Report {
     pub local_write_share: Option<f64>,
     /// Absent on PostgreSQL.
     pub stale_plans: Option<StalePlans>,
+    /// With drivers on several machines: how far one's clock may be off. A plan that is stale by under twice that may be missed.
+    pub clock_doubt: Option<f64>,
     /// How late transactions were sent. If it is large, there are too few terminals or the driver lacks CPU.
     pub start_lag: Quantiles,
     /// If any transaction got `53T01`: how long those waited for it, and how long the bookings took that were answered.
@@ -109,11 +113,15 @@ impl Report {
         };
         let logs = measured.sites.iter().map(|(site, tally)| (site.as_str(), &tally.plans)).collect();
         let local_write_share = local_write_share(&all);
+        let seconds = (1 - schedule.warmup as i64..).zip(&measured.seconds);
         Self {
             rate: schedule.rate,
+            opened: schedule.start.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+                + schedule.warmup as f64,
             overall: Summary { local_share: None, ..Summary::new(&overall, schedule.seconds) },
             local_write_share,
             stale_plans: Some(StalePlans::find(freight, &logs)).filter(|plans| plans.bookings_judged > 0),
+            clock_doubt: Some(measured.clock_doubt.as_secs_f64() * 1e3).filter(|doubt| *doubt > 0.0),
             kinds: all.kinds.iter().map(|(kind, tally)| (*kind, Summary::new(tally, schedule.seconds))).collect(),
             first_voyage: Summary::new(&all.voyages[0], schedule.seconds),
             other_voyages: Summary::new(&all.voyages[1], schedule.seconds),
@@ -130,7 +138,7 @@ impl Report {
             driver_cpu_us_per_transaction: cost(measured.driver_cpu_seconds),
             refusal_examples: all.examples,
             faults,
-            timeline: measured.timeline,
+            timeline: seconds.map(|(end, (second, cores))| TimelinePoint::new(end, second, *cores)).collect(),
         }
     }
 
@@ -246,6 +254,9 @@ impl fmt::Display for Report {
                 write!(out, ", by up to {staleness_ms_max:.1} ms; {sales_stale} sold a slot")?;
             }
             writeln!(out, ")")?;
+        }
+        if let Some(doubt) = self.clock_doubt {
+            writeln!(out, "drivers' clocks  known to {doubt:.2} ms")?;
         }
         if let Some((shed, accepted)) = &self.overload {
             writeln!(out, "shed after       {shed}\naccepted book    {accepted}")?;

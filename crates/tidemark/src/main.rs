@@ -77,7 +77,7 @@ enum Command {
     /// Load the freight workload, offer it at a fixed rate and report latency. Starts and stops its own cluster
     Bench(tidemark_bench::Options),
     /// Print a made-up cluster file for the freight workload, with hubs and long links. The default is `bench`'s `world`
-    Network(tidemark_bench::Network),
+    Network(tidemark_bench::NetworkOptions),
     /// Record what clients see while faults strike, and judge the record against each promise
     Verify(tidemark_verify::Options),
     /// Make certificates, secrets and a folder for each node, for real machines. Starts nothing
@@ -114,10 +114,7 @@ fn main() -> ExitCode {
         Command::Backup(arguments) => block_on(backup::take::run(arguments)),
         Command::Restore(arguments) => backup::restore::run(arguments),
         Command::Bench(options) => tidemark_bench::run(options),
-        Command::Network(network) => {
-            output::say!("{}", network.to_toml().trim_end());
-            Ok(())
-        }
+        Command::Network(network) => network.to_toml().map(|text| output::say!("{}", text.trim_end())),
         Command::Verify(options) => tidemark_verify::run(options),
         Command::Deploy(arguments) => block_on(deploy::run(arguments)),
         Command::Node(arguments) => tidemark_server::run(arguments, RELEASE),

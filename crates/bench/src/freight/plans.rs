@@ -3,9 +3,11 @@
 //! Such a booking is serializable, since it comes before the replan in the serial order, but it costs money. Positions
 //! give that order, so a booking is stale exactly if a replan of one of its four plans was answered before the booking
 //! was sent, and has the higher position. The workers note both, and the coordinator compares them after the run. Their
-//! times are comparable because they all read one machine's monotonic clock.
+//! times are comparable because they all read one machine's monotonic clock. Times from other machines are put on that
+//! clock as far in the store's favour as the offset allows, so a booking that is called stale is so.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -17,6 +19,13 @@ use super::transactions::Route;
 /// A reading of the clock that all processes on this machine share, in nanoseconds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MachineTime(u64);
+
+/// Bounds on how far another machine's clock is ahead of this one's, in nanoseconds.
+#[derive(Clone, Copy)]
+pub struct ClockOffset {
+    least: i64,
+    most: i64,
+}
 
 /// What one site's terminals did with berth plans.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,12 +66,52 @@ impl MachineTime {
         let since_boot = Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("the clock is not negative");
         Self(since_boot.as_nanos() as u64)
     }
+
+    pub fn after(self, wait: Duration) -> Self {
+        Self(self.0 + wait.as_nanos() as u64)
+    }
+
+    fn since(self, other: Self) -> i64 {
+        self.0.wrapping_sub(other.0).cast_signed()
+    }
+}
+
+impl ClockOffset {
+    pub const NONE: Self = Self { least: 0, most: 0 };
+    pub const UNKNOWN: Self = Self { least: i64::MIN, most: i64::MAX };
+
+    /// The other clock showed `told` at some moment of `exchange`.
+    pub fn narrow(&mut self, exchange: Range<MachineTime>, told: MachineTime) {
+        self.least = self.least.max(told.since(exchange.end));
+        self.most = self.most.min(told.since(exchange.start));
+    }
+
+    /// Bounds for the time between two comparisons, in which the clocks may have drifted.
+    pub fn spanning(self, later: Self) -> Self {
+        Self { least: self.least.min(later.least), most: self.most.max(later.most) }
+    }
+
+    pub fn doubt(self) -> Duration {
+        Duration::from_nanos(self.most.abs_diff(self.least))
+    }
+
+    /// How long it is until the other clock shows `time`.
+    pub fn until(self, time: MachineTime) -> Duration {
+        let wait = time.since(MachineTime::now()) - self.least.midpoint(self.most);
+        Duration::from_nanos(wait.try_into().unwrap_or(0))
+    }
 }
 
 impl PlanLog {
     pub fn add(&mut self, other: &Self) {
         self.bookings.extend_from_slice(&other.bookings);
         self.replans.extend_from_slice(&other.replans);
+    }
+
+    /// Puts the times on the other machine's clock: bookings as early as they can have been, and replans as late.
+    pub fn shift(&mut self, offset: ClockOffset) {
+        self.bookings.iter_mut().for_each(|it| it.sent.0 = it.sent.0.saturating_add_signed(offset.least));
+        self.replans.iter_mut().for_each(|it| it.answered.0 = it.answered.0.saturating_add_signed(offset.most));
     }
 }
 
@@ -134,6 +183,24 @@ mod tests {
         let found = StalePlans::find(&crate::freight::standard(1), &logs);
         assert_eq!((found.bookings_judged, found.sales_stale), (1, found.bookings_stale));
         (found.bookings_stale == 1).then_some(found.staleness_ms_max)
+    }
+
+    #[test]
+    fn another_machines_times_are_moved_in_the_stores_favour() {
+        let mut offset = ClockOffset::UNKNOWN;
+        offset.narrow(MachineTime(1000)..MachineTime(1050), MachineTime(110));
+        offset.narrow(MachineTime(2000)..MachineTime(2050), MachineTime(1145));
+        assert_eq!((offset.least, offset.most), (-905, -890));
+        let offset = offset.spanning(ClockOffset { least: -900, most: -880 });
+        assert_eq!(offset.doubt(), Duration::from_nanos(25));
+
+        let (route, at) = (Route { voyage: 1, calls: [1, 1, 1] }, MachineTime(3000));
+        let mut log = PlanLog {
+            bookings: vec![Booking { route, sent: at, position: "4".into(), has_sold: true }],
+            replans: vec![Replan { voyage: 1, answered: at, position: "5".into() }],
+        };
+        log.shift(offset);
+        assert_eq!((log.bookings[0].sent.0, log.replans[0].answered.0), (2095, 2120));
     }
 
     #[test]

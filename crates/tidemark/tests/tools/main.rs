@@ -1,6 +1,7 @@
 //! Stock tools, ORMs and drivers that know nothing of Tidemark, against real nodes.
 
 mod booking_desk;
+mod many_drivers;
 mod moving;
 mod postgres;
 mod psql;
