@@ -140,6 +140,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Reports and loaders](reports-and-loaders.md)
 - [Enums, domains and composite types](user-types.md)
 - [Triggers, handlers and dynamic SQL](triggers.md)
+- [Claims on rows](row-claims.md), and [LISTEN and NOTIFY](notifications.md)
 - [Sessions' time zones](time-zones.md)
 - [A lone text key is an id](text-keys.md)
 - [Privileges on single objects](privileges.md)

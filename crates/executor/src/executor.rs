@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_base::{Access, CatalogUses, Executor, Stop, Summary, TableId, Verdict};
 use tidemark_sql::setting::{COUNTERS, changed};
-use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
+use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory, claims, notifications};
 use tidemark_value::Context;
 
 use crate::audit::{Audit, Auditor};
@@ -133,7 +133,8 @@ impl Executor for SqlExecutor {
             audit.note(&program, &report, from.map(|site| access.placement().site_name(site)));
         }
         Ok(Verdict {
-            commit: program.commit && matches!(report.end, End::Done | End::Reserved(_) | End::Claimed(_)),
+            commit: report.has_claimed
+                || program.commit && matches!(report.end, End::Done | End::Reserved(_) | End::Claimed(_)),
             has_lost: matches!(report.end, End::Changed { .. }),
             has_counters: program
                 .calls
@@ -173,6 +174,9 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
         }
     }
     let mut report = run.program(program, 0, access)?;
+    if program.stays_open.is_some() && !program.commit {
+        crate::claims::make(program, &mut report, access)?;
+    }
     if program.commit && matches!(report.end, End::Done) {
         let check = || {
             program
@@ -181,6 +185,10 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
             let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
             zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))?;
+            claims::end(program.seed, &program.claimed_rows(), access)?;
+            if notifications::are_pending(access) {
+                notifications::publish(program.seed, program.process_id, access)?;
+            }
             let Some(call) = program.calls.last().filter(|call| program.room().is_some() && !call.read_only) else {
                 return Ok(());
             };

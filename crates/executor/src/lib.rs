@@ -4,6 +4,7 @@
 //! [`SqlExecutor`] with a [`tidemark_base::Access`]. This crate knows nothing of sockets, sessions or replication.
 
 mod audit;
+mod claims;
 mod copy_reader;
 pub mod errors;
 mod executor;

@@ -13,6 +13,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
+use tidemark_sql::claims::{Taken, Upkeep};
 use tidemark_sql::counters::Shown;
 use tidemark_sql::temporary::Room;
 use tidemark_sql::{
@@ -51,6 +52,9 @@ pub struct Program {
     pub lock_holder: Option<u64>,
     #[cbor(n(12), default)]
     pub held_locks: Vec<Lock>,
+    /// Set, from format 12 on, if it does not commit yet, and is to keep the rows that it claims. Its `seed` names it in those claims.
+    #[n(14)]
+    pub stays_open: Option<()>,
     // Number 13 is not to be used again.
     /// The sequences, by [`Demand::key`], whose stocks its draws have filled. Only a snapshot can fail to show those, so this is not sent.
     #[cbor(skip)]
@@ -104,6 +108,9 @@ pub struct Call {
     /// The numbers that it has shown for counters. From format 12 on.
     #[n(20)]
     pub shown: Option<Shown>,
+    /// The rows that it has taken with `SKIP LOCKED` or `NOWAIT`. From format 12 on.
+    #[cbor(n(21), with = "adapter", default)]
+    pub taken: Option<Arc<Taken>>,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -183,6 +190,12 @@ pub enum Input {
     /// Likewise, tells every site of this one's counters of sequences.
     #[n(13)]
     Counters,
+    /// Likewise, renews or ends claims on rows. This and the next are from format 12 on.
+    #[n(14)]
+    RowClaims(#[n(0)] Box<Upkeep>),
+    /// Likewise, deletes these rows of notifications.
+    #[n(15)]
+    Sweep(#[cbor(n(0), with = "adapter")] Vec<Bytes>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -222,6 +235,15 @@ pub struct Report {
     /// With none, a call is one that has changed the catalog, which the text of a `DO` does not tell.
     #[cbor(skip)]
     pub large_writes: Vec<(usize, u64)>,
+    /// [`Answer::taken`], for the call that failed. Those rows have not been claimed.
+    #[cbor(n(9), with = "adapter", default)]
+    pub taken: Option<Arc<Taken>>,
+    /// Whether the run has written its claims, and nothing else.
+    #[cbor(skip)]
+    pub has_claimed: bool,
+    /// Whether the transaction has notifications or claims, so that only the leader can commit it.
+    #[cbor(skip)]
+    pub needs_leader: bool,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -303,6 +325,9 @@ pub struct Answer {
     /// For [`Call::shown`]. Likewise.
     #[n(11)]
     pub shown: Option<Shown>,
+    /// For [`Call::taken`]. Likewise.
+    #[cbor(n(12), with = "adapter", default)]
+    pub taken: Option<Arc<Taken>>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -346,6 +371,7 @@ impl Program {
             process_id: 0,
             lock_holder: None,
             held_locks: Vec::new(),
+            stays_open: None,
             filled_stocks: BTreeSet::new(),
         }
     }
@@ -354,7 +380,7 @@ impl Program {
     pub fn with_calls(&self, calls: Vec<Call>) -> Self {
         let (identity, held_locks) = (self.identity.clone(), self.held_locks.clone());
         let filled_stocks = self.filled_stocks.clone();
-        Self { identity, held_locks, filled_stocks, calls, request_id: None, commit: false, ..*self }
+        Self { identity, held_locks, filled_stocks, calls, request_id: None, commit: false, stays_open: None, ..*self }
     }
 
     /// One call that the node itself makes, with the founder's rights.
@@ -374,7 +400,8 @@ impl Program {
                 false => call.clone(),
             }
         });
-        encode(&Self { request_id: self.request_id.clone(), commit: self.commit, ..self.with_calls(calls.collect()) })
+        let (request_id, commit, stays_open) = (self.request_id.clone(), self.commit, self.stays_open);
+        encode(&Self { request_id, commit, stays_open, ..self.with_calls(calls.collect()) })
     }
 
     /// As [`Self::encode`]. The data of its COPYs is then a part of the result, so that it is not held twice while the leader has it.
@@ -484,6 +511,7 @@ impl Call {
             tables_in_use: None,
             cursor_tables: None,
             shown: None,
+            taken: None,
             nesting: None,
             supply: None,
             statement_of: None,
@@ -515,6 +543,8 @@ impl Call {
                 | Input::Reservation(_)
                 | Input::CleanUp
                 | Input::Counters
+                | Input::RowClaims(_)
+                | Input::Sweep(_)
                 | Input::Findings(_)
                 | Input::Claim(_)
                 | Input::Advance(_)
@@ -534,6 +564,9 @@ impl Report {
             guesses: None,
             other_destinations: None,
             large_writes: Vec::new(),
+            taken: None,
+            has_claimed: false,
+            needs_leader: false,
         }
     }
 
@@ -546,7 +579,8 @@ impl Answer {
     /// Roughly the memory that it takes, and so the most that it adds to a report.
     pub fn footprint(&self) -> usize {
         let columns = self.columns.iter().flatten().map(Column::footprint).sum::<usize>();
-        columns + footprint(&self.rows) + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
+        let taken = self.taken.as_ref().map_or(0, |taken| taken.footprint());
+        columns + taken + footprint(&self.rows) + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
     }
 
     /// What it would take in a request id's record. Rows that are on disk are never encoded, so those count as more than any limit.

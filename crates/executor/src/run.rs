@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{
-    Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag, take_changed_rows,
+    Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag, notifications, take_changed_rows,
     take_counter_conflict,
 };
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sqlstate, wire};
@@ -52,8 +52,10 @@ impl Run<'_> {
                 access.begin_step(None);
             }
             // A snapshot keeps its writes from one run to the next, so those of a run that lacks values must be taken back.
-            access.begin_step((call.nesting.is_some() || self.is_on_snapshot && call.seen.is_none()).then_some(index));
+            let may_be_undone = call.nesting.is_some() || self.is_on_snapshot && call.seen.is_none();
+            access.begin_step((may_be_undone || program.stays_open.is_some()).then_some(index));
             draws.begin_statement(call.supply.as_deref());
+            draws.claiming = program.claiming(call, self.is_on_snapshot);
             let mut context = context_of(program, index, access);
             self.allow_mending(call, access)?;
             // The call before may have ended in a panic.
@@ -107,7 +109,8 @@ impl Run<'_> {
             let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
             let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
             let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
-            return Ok(Report { last_values, unused_locks, guesses, ..Report::new(answers, end) });
+            let taken = draws.claiming.take_taken();
+            return Ok(Report { last_values, unused_locks, guesses, taken, ..Report::new(answers, end) });
         }
         if shortfalls.is_empty() && !program.commit {
             shortfalls = asides;
@@ -120,7 +123,9 @@ impl Run<'_> {
         if written.has_rows && program.commit && self.rights.may_administer() {
             fence_change(access)?;
         }
-        Ok(Report { large_writes: written.large, ..Report::new(answers, End::Done) })
+        let needs_leader =
+            notifications::are_pending(access) || program.calls[from..].iter().any(|call| call.taken.is_some());
+        Ok(Report { large_writes: written.large, needs_leader, ..Report::new(answers, End::Done) })
     }
 
     /// What must hold before any of its calls.
@@ -237,6 +242,7 @@ impl Run<'_> {
             changed_rows: Some(take_changed_rows(access)).filter(|it| !it.is_empty()),
             rows_written: None,
             guesses: None,
+            taken: draws.claiming.take_taken(),
             locks_rows,
             can_write,
             is_fruitless: can_write && description.can_write,
@@ -307,6 +313,8 @@ impl Run<'_> {
                 all.iter().try_for_each(|(it, found)| it.tell(found, access)).map(|()| empty_answer())
             }
             Input::Counters => tidemark_sql::tell_counters(access).map(|()| empty_answer()),
+            Input::RowClaims(upkeep) => upkeep.apply(access).map(|()| empty_answer()),
+            Input::Sweep(keys) => notifications::sweep(keys, access).map(|()| empty_answer()),
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tidemark_base::{Moment, Plan, Workload};
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View, Wait};
-use tidemark_executor::{Call, Program};
+use tidemark_executor::Call;
 use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Ran, Session, Submission};
 use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
@@ -170,6 +170,15 @@ impl Host for Connection {
         };
         self.resumed = Instant::now();
         received
+    }
+
+    async fn receive_or_hear(&mut self, heard: u64) -> Result<bool, Hangup> {
+        let front = self.front.clone();
+        tokio::select! {
+            biased;
+            received = self.receive(None, true) => received,
+            () = front.herald.passes(heard) => Ok(false),
+        }
     }
 
     async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup> {
@@ -346,12 +355,12 @@ impl Host for Connection {
         self.front.backend.announce_rows(locker, rows);
     }
 
-    fn repeat(&mut self, program: Program, interval: Duration) -> JoinSet<()> {
+    fn repeat(&mut self, request: Request, interval: Duration) -> JoinSet<()> {
         let backend = self.front.backend.clone();
         JoinSet::from_iter([async move {
             loop {
                 sleep(interval).await;
-                backend.run(&program).await;
+                drop(backend.submit(request.clone()).outcome.await);
             }
         }])
     }

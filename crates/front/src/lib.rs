@@ -11,6 +11,8 @@ mod activity;
 mod backend;
 mod config;
 mod connection;
+mod claim_expiry;
+mod herald;
 mod counter_teller;
 mod index_builder;
 mod ledger;

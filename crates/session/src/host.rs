@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{Moment, Plan, SiteId, Workload};
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View};
-use tidemark_executor::{Call, Program, SqlExecutor};
+use tidemark_executor::{Call, SqlExecutor};
 use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, SqlState, Timestamp};
@@ -55,6 +55,11 @@ pub trait Host {
     /// Waits for more bytes from the client. If none come within `idle_max`, it returns `Ok(false)`.
     /// The session `is_at_rest` if nothing is under way, so that the connection can be ended without breaking anything.
     async fn receive(&mut self, idle_max: Option<Duration>, is_at_rest: bool) -> Result<bool, Hangup>;
+
+    /// As [`Self::receive`] at rest, but it returns `Ok(false)` once the node has notifications after the number `heard`.
+    async fn receive_or_hear(&mut self, _heard: u64) -> Result<bool, Hangup> {
+        self.receive(None, true).await
+    }
 
     /// Sends `bytes` to the client, and leaves the buffer empty. Once it has failed it always does.
     async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup>;
@@ -114,8 +119,8 @@ pub trait Host {
     /// Tells the site that a block has been given `rows`, which this node found free.
     fn announce_rows(&mut self, locker: LockerId, rows: Vec<Bytes>);
 
-    /// Submits `program` after each `interval`, whatever the session is doing.
-    fn repeat(&mut self, program: Program, interval: Duration) -> Self::Repetition;
+    /// Submits `request` after each `interval`, whatever the session is doing.
+    fn repeat(&mut self, request: Request, interval: Duration) -> Self::Repetition;
 
     fn start_lease(&mut self, index: &Validation) -> Self::Lease;
 

@@ -24,6 +24,7 @@
 //! | `Runner` | The host. It drives the state machine, and does all its waiting. |
 
 mod block;
+mod claims;
 mod cursors;
 mod describe;
 mod errands;

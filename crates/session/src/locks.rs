@@ -266,7 +266,7 @@ impl<H: Host> Runner<H> {
         self.locks.holder = holder;
         self.watch.show_locks(held, None);
         let program = self.locks.holder.map(|holder| program_of(self.locks.claim(holder)));
-        self.locks.renewal = program.map(|program| self.host.repeat(program, RENEW_INTERVAL));
+        self.locks.renewal = program.map(|program| self.host.repeat(request_for(&program), RENEW_INTERVAL));
     }
 
     /// Gives the position at which it was granted, if it was. `overlaps` is set while its holder has the same request id.

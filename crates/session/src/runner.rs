@@ -49,6 +49,7 @@ pub struct Runner<H: Host> {
     /// What the connection has drawn from sequences.
     pub last_values: LastValues,
     pub locks: Locks<H::Repetition>,
+    pub claims: Option<Box<crate::claims::Claims<H::Repetition>>>,
     pub watch: Arc<Watch>,
     /// For the lists of connections that the open transaction's statements have been given.
     pub listings: Reservation,
@@ -91,6 +92,7 @@ impl<H: Host> Runner<H> {
             sender,
             last_values,
             locks,
+            claims: None,
             watch,
             listings,
             queue_id,
@@ -141,12 +143,21 @@ impl<H: Host> Runner<H> {
         }
         transaction.set_locks(self.locks.held());
         let answered = transaction.answered();
+        let (claimant, may_be_repeat) = (transaction.claimant(), transaction.has_request_id());
         let state = transaction.execute(ending, is_block, newest_seen, limit.began);
         let (mut conclusion, was_sent) = self.drive(state, limit).await;
         if let Conclusion::Committed(results) = &conclusion
             && let Some(claim) = self.claim.take_if(|_| was_sent)
         {
             claim.end(results.receipt.position);
+        }
+        match ending {
+            Ending::StayOpen if was_sent => self.note_claims(claimant, &conclusion),
+            // The commit has ended them.
+            Ending::Commit if was_sent && !may_be_repeat && matches!(conclusion, Conclusion::Committed(_)) => {
+                self.claims = None
+            }
+            _ => {}
         }
         self.failed_under = matches!(conclusion, Conclusion::Failed(..)).then_some(limit);
         if self.locks.has_unsettled_calls() {
@@ -279,6 +290,7 @@ impl<H: Host> Runner<H> {
     pub fn release(&mut self, abandoned: Option<&Transaction>) {
         self.validations = Validations::default();
         self.locks.end_transaction();
+        self.claims.iter_mut().for_each(|claims| claims.keep_only(&Default::default()));
         self.listings.force(0);
         abandoned.inspect(|it| self.retries.abandon(it.has_written(), &self.shared.forecast));
         if self.keeps_place {

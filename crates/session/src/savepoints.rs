@@ -27,6 +27,8 @@ pub struct Savepoint {
     pub calls: usize,
     pub portals: u64,
     pub cursors: u64,
+    /// How many `LISTEN` and `UNLISTEN` the transaction had.
+    pub listens: usize,
     pub settings: SavedSettings,
     pub read_only: Option<bool>,
 }

@@ -102,6 +102,8 @@ pub enum Tag {
     Merge(#[n(0)] u64),
     #[n(101)]
     LockTable,
+    #[n(123)]
+    Notify,
     #[n(102)]
     CreateTableAs,
     #[n(103)]
@@ -273,6 +275,7 @@ impl fmt::Display for Tag {
             Self::Copy(rows) => write!(formatter, "COPY {rows}"),
             Self::Merge(rows) => write!(formatter, "MERGE {rows}"),
             Self::LockTable => formatter.write_str("LOCK TABLE"),
+            Self::Notify => formatter.write_str("NOTIFY"),
             Self::CreateTableAs => formatter.write_str("CREATE TABLE AS"),
             Self::CreateMaterializedView => formatter.write_str("CREATE MATERIALIZED VIEW"),
             Self::AlterMaterializedView => formatter.write_str("ALTER MATERIALIZED VIEW"),

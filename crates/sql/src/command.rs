@@ -49,8 +49,9 @@ pub enum Command {
     Close(String),
     /// `CLOSE ALL`, which pools send to clean a connection.
     CloseAll,
-    /// `UNLISTEN *`, likewise. Nobody can be listening.
-    Unlisten,
+    Listen(String),
+    /// None is `*`.
+    Unlisten(Option<String>),
     /// `query` is a statement for the engine, and `oids` are the types that are declared for its parameters.
     Prepare {
         name: String,

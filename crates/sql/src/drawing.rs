@@ -18,6 +18,7 @@ mod aside;
 mod errands;
 mod last_values;
 mod later;
+mod locks;
 mod told;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,6 +134,9 @@ pub struct Shortfall {
     pub lock: Option<LockCall>,
     #[n(3)]
     pub errand: Option<Errand>,
+    /// It has come upon a row to claim, which only the leader can give. The leader never says so.
+    #[cbor(skip)]
+    pub lacks_claims: bool,
 }
 
 /// So many values of a sequence.
@@ -231,6 +235,7 @@ pub struct Draws {
     counters_seen: Option<Box<CountersSeen>>,
     /// What it has drawn after a `setval`, and has not been set aside.
     asides: Vec<Demand>,
+    pub claiming: crate::claims::Claiming,
 }
 
 impl Supply {
@@ -443,7 +448,8 @@ impl Draws {
     }
 
     pub(crate) fn has_shortfall(&self) -> bool {
-        self.shortfall.lacks_values() || self.shortfall.lock.is_some() || self.shortfall.errand.is_some()
+        let Shortfall { lock, errand, lacks_claims, .. } = &self.shortfall;
+        self.shortfall.lacks_values() || lock.is_some() || errand.is_some() || *lacks_claims
     }
 
     /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
@@ -570,19 +576,6 @@ impl Draws {
     /// Notes where the transaction itself has put a counter.
     pub(crate) fn note_set(&mut self, sequence: &Sequence, counter: Counter, access: &mut dyn Access) {
         self.current.set.wanted.insert(set_key(sequence, access), counter);
-    }
-
-    /// None if the session has yet to make the call.
-    pub(crate) fn lock_result(&mut self, call: LockCall) -> Option<(bool, Timestamp)> {
-        let made = self.supply.locks.iter().position(|&(made, ..)| made == call);
-        self.shortfall.lock = self.shortfall.lock.or(made.is_none().then_some(call));
-        made.map(|at| self.supply.locks.remove(at)).map(|(_, has_succeeded, ended)| (has_succeeded, ended))
-    }
-
-    /// The calls that succeeded for an earlier run of the statement, and that this run has not made. None if there are none.
-    pub fn take_unused_locks(&mut self) -> Option<Vec<LockCall>> {
-        let unused = self.supply.locks.drain(..).filter_map(|(call, has_succeeded, _)| has_succeeded.then_some(call));
-        Some(Vec::from_iter(unused)).filter(|unused| !unused.is_empty())
     }
 
     fn take(&mut self, sequence: &Arc<Sequence>, access: &mut dyn Access) -> Result<i64> {

@@ -18,6 +18,7 @@ pub mod activity;
 pub mod advisory;
 mod answer;
 mod catalog;
+pub mod claims;
 mod cleanup;
 mod command;
 mod compile;
@@ -33,6 +34,7 @@ mod mending;
 #[cfg(debug_assertions)]
 mod mistake;
 mod naming;
+pub mod notifications;
 pub mod outline;
 mod plan;
 mod role;

@@ -95,6 +95,14 @@ pub fn parameter_status(out: &mut Vec<u8>, name: &str, value: &str) {
     });
 }
 
+pub fn notification(out: &mut Vec<u8>, notification: &tidemark_sql::notifications::Notification) {
+    message(out, b'A', |out| {
+        out.put_u32(notification.process_id);
+        string(out, &notification.channel);
+        string(out, &notification.payload);
+    });
+}
+
 pub fn ready_for_query(out: &mut Vec<u8>, status: TransactionStatus) {
     message(out, b'Z', |out| out.push(status as u8));
 }

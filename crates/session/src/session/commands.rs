@@ -4,6 +4,7 @@ use tidemark_executor::{Call, Input, Statement};
 use tidemark_sql::{Argument, Column, Command, Discard, Modes, SettingCall};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 
+use super::listening::Change;
 use super::{Failure, Session};
 use crate::Host;
 use crate::block::BlockStatus;
@@ -103,7 +104,8 @@ impl<H: Host> Session<H> {
                 return Ok(Box::pin(self.execute_named(name, arguments, protocol)).await?);
             }
             Command::Lock(tables) => Box::pin(self.lock(tables)).await.map(|()| "LOCK TABLE")?,
-            Command::Unlisten => "UNLISTEN",
+            Command::Listen(channel) => self.change_listening(Change::Listen(channel.clone())).map(|()| "LISTEN")?,
+            Command::Unlisten(channel) => self.change_listening(Change::Unlisten(channel.clone())).map(|()| "UNLISTEN")?,
             Command::Deallocate(name) => self.deallocate(name.as_deref())?,
         };
         reply::command_complete(&mut self.replies.output, tag);
@@ -148,6 +150,7 @@ impl<H: Host> Session<H> {
             calls: self.block.transaction.as_ref().map_or(0, |transaction| transaction.call_count()),
             portals: self.portals.count(),
             cursors: self.cursors.count(),
+            listens: self.listening.changes.len(),
             settings: self.settings.save(),
             read_only: self.block.read_only,
         });
@@ -161,6 +164,7 @@ impl<H: Host> Session<H> {
         self.portals.close_after(savepoint.portals);
         self.portals.note_rollback(savepoint.calls);
         self.cursors.close_after(savepoint.cursors);
+        self.listening.changes.truncate(savepoint.listens);
         let before = self.settings.changed.clone();
         self.settings.restore(&savepoint.settings);
         self.block.read_only = savepoint.read_only;
@@ -199,6 +203,7 @@ impl<H: Host> Session<H> {
                 self.block.read_only = None;
                 self.statements.remove_named();
                 self.cursors.close_all(false);
+                self.listening = Default::default();
                 self.runner.locks.release_for_session();
                 self.runner.last_values.discard();
                 "DISCARD ALL"

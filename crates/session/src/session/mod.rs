@@ -7,6 +7,7 @@ mod commands;
 mod cursors;
 mod cut_requests;
 mod extended;
+mod listening;
 mod named;
 mod parameter_types;
 mod repeats;
@@ -92,6 +93,7 @@ pub struct Session<H: Host> {
     block: Block,
     replies: Replies,
     history: History,
+    listening: listening::Listening,
     exchange: Exchange,
     /// These two are for [`cut_requests`]. The first is of the widest row that JDBC has been told of.
     row_bytes_max: usize,
@@ -136,6 +138,7 @@ impl<H: Host> Session<H> {
             block: Block::new(memory.reserve(), limits.transaction_bytes_max),
             replies: Replies::new(memory.clone()),
             history: History::new(login.position),
+            listening: Default::default(),
             exchange: Exchange::default(),
             row_bytes_max: 0,
             has_waited_for_rest: false,
@@ -158,6 +161,7 @@ impl<H: Host> Session<H> {
         self.forget_transaction(false, BlockStatus::None);
         self.leave_counters();
         self.runner.abandon_locks();
+        self.runner.abandon_claims();
         (hangup, self.replies.take_complete())
     }
 
@@ -289,6 +293,9 @@ impl<H: Host> Session<H> {
         let is_open = self.block.transaction.is_some() || self.block.has_begun();
         let idle_max = idle_timeout.unwrap_or(self.runner.shared.limits.stall_max);
         let is_at_rest = !is_open && !self.exchange.has_begun;
+        if is_at_rest && self.listening.is_on() {
+            return Box::pin(self.listen_at_rest()).await;
+        }
         let _waiting = self.exchange.has_begun.then(|| self.runner.watch.waiting(Wait::ClientRead, None));
         if self.host().receive(is_open.then_some(idle_max), is_at_rest).await? {
             return Ok(());
@@ -302,6 +309,9 @@ impl<H: Host> Session<H> {
         if self.runner.locks.is_row_stale() {
             Box::pin(self.runner.settle_locks()).await;
         }
+        if self.runner.claims.as_ref().is_some_and(|claims| claims.are_unsettled()) {
+            Box::pin(self.runner.settle_claims()).await;
+        }
     }
 
     /// Sends ReadyForQuery.
@@ -309,6 +319,9 @@ impl<H: Host> Session<H> {
         self.exchange = Exchange::default();
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
+        }
+        if self.listening.is_on() {
+            Box::pin(self.pass_notifications_on()).await?;
         }
         self.runner.watch.rest(self.block.status, self.runner.host.now());
         reply::ready_for_query(&mut self.replies.output, self.block.reported_status());
@@ -383,7 +396,7 @@ impl<H: Host> Session<H> {
             request_id.into_iter().chain(own_id).try_for_each(|request_id| transaction.name(request_id))?;
         }
         let is_utility = call.statement.changes_schema()
-            || call.statement.starts_with(&["DO", "SET", "ANALYZE", "VACUUM"]).is_some();
+            || call.statement.starts_with(&["DO", "SET", "ANALYZE", "VACUUM", "NOTIFY"]).is_some();
         transaction.add(call, self.exchange.arrived, &self.settings)?;
         // What other connections have found may not hold among temporary tables.
         transaction.known = known.filter(|_| self.runner.locks.room().is_none()).cloned();
@@ -498,6 +511,9 @@ impl<H: Host> Session<H> {
         if ending == Ending::Rollback {
             self.note_other_request();
         }
+        if ending == Ending::Commit && !self.listening.changes.is_empty() {
+            Box::pin(self.prepare_to_listen()).await?;
+        }
         self.execute_calls(ending).await?;
         if ending == Ending::Rollback {
             self.runner.discard_validations(self.settings.statement_timeout).await;
@@ -557,6 +573,7 @@ impl<H: Host> Session<H> {
         self.portals.clear();
         self.replies.end_transaction();
         self.cursors.end_transaction(has_committed);
+        self.listening.end_transaction(has_committed);
     }
 
     /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].

@@ -1,4 +1,4 @@
-//! What a rollback means for the two things that are not rows. As in PostgreSQL, it releases the transaction's advisory locks that
+//! What a rollback means for the two things that are not rows. As in PostgreSQL, it releases the transaction's advisory locks and claims that
 //! were taken since its savepoint, and it does not take a sequence back.
 
 use tidemark_executor::{Call, Input, Program, Statement, errors};
@@ -17,6 +17,7 @@ impl<H: Host> Session<H> {
     pub(super) fn release_undone_locks(&mut self) {
         let transaction = self.block.transaction.as_ref().filter(|_| self.runner.locks.may_have_undone);
         if let Some(transaction) = transaction.filter(|transaction| !transaction.has_unanswered()) {
+            self.runner.claims.iter_mut().for_each(|claims| claims.keep_only(&transaction.claimed_rows()));
             self.runner.locks.release_undone(|| transaction.calls_in_force());
         }
     }

@@ -89,6 +89,15 @@ impl Conclusion {
         }
     }
 
+    /// The other site that has given those, if any has.
+    pub fn ran_at(&self) -> Option<SiteId> {
+        match self {
+            Self::Open(_, results) | Self::Committed(results) | Self::RolledBack(results) => results.receipt.ran_at,
+            Self::Failed(Some(results), _) | Self::CallFailed(_, results, _) => results.receipt.ran_at,
+            Self::Failed(None, _) | Self::InDoubt => None,
+        }
+    }
+
     /// The sites that have not confirmed a commit which it reports, its own or an earlier attempt's.
     pub fn absent(&self) -> &[SiteId] {
         let receipt = match self {

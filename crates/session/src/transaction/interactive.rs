@@ -234,7 +234,7 @@ impl Interactive {
             return match step {
                 Step::Done(report) => {
                     let locks_rows = report.answers.iter().any(|answer| answer.locks_rows);
-                    self.has_written |= locks_rows || self.snapshot.has_writes();
+                    self.has_written |= locks_rows || report.needs_leader || self.snapshot.has_writes();
                     Progress::Done((report, Receipt::of_read(&self.snapshot.answer(attempt.view))))
                 }
                 Step::Replay if (attempt.budget.interrupted)() => Progress::Refused(Refusal::TimedOut),

@@ -204,7 +204,7 @@ impl Transaction {
             interactive.require_replay();
             return Progress::Done(LocalResult::MayBeOutOfDate);
         }
-        if may_leave && self.has_written() {
+        if may_leave && (self.has_written() || report.needs_leader) {
             return Progress::Done(LocalResult::NeedsLeader);
         }
         // Nothing has taken effect, so unlike a commit this can still be refused for the memory that it takes.

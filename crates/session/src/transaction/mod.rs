@@ -469,6 +469,8 @@ impl Transaction {
             interactive.note_answered(answer);
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
             (call.guesses, call.shown) = (answer.guesses.take(), answer.shown.take());
+            call.taken.clone_from(&answer.taken);
+            interactive.has_written |= call.taken.is_some();
             if let Some(seen) = answer.counters_seen.take() {
                 call.supply.get_or_insert_default().counters_seen = Some(seen);
             }
@@ -620,7 +622,7 @@ impl Transaction {
         let (mut calls, mut failed) = (Vec::new(), Vec::new());
         for (index, call) in self.program.calls.iter().take(long_from).enumerate().filter(fits) {
             let nesting = call.nesting.filter(|_| has_all);
-            let call = Call { seen: None, won: None, shown: None, nesting, ..call.clone() };
+            let call = Call { seen: None, won: None, shown: None, taken: None, nesting, ..call.clone() };
             // An error ends a rehearsal, so such a call goes last.
             if self.failed_calls.binary_search(&index).is_ok() {
                 calls.push(Call { nesting, ..Call::new(Statement::plain("SELECT 1"), Input::Parameters(Vec::new())) });
@@ -643,5 +645,5 @@ impl Transaction {
 
 /// Whether a block's `call` has an answer that a repeat without BEGIN may be given. An id knows nothing of a block's look-ups or locks.
 fn is_same_without_begin(call: &Call) -> bool {
-    !call.is_lookup && call.nesting.is_none() && call.supply.as_ref().is_none_or(|supply| supply.locks.is_empty())
+    !call.is_lookup && call.nesting.is_none() && call.taken.is_none() && call.supply.as_ref().is_none_or(|supply| supply.locks.is_empty())
 }

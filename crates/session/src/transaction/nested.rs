@@ -34,13 +34,16 @@ impl Transaction {
 
     /// Whether each call is still in force, as opposed to rolled back.
     pub fn calls_in_force(&self) -> Vec<bool> {
-        let (mut in_force, mut undone) = (vec![true; self.call_count()], 0);
-        for (call, is_in_force) in self.program.calls.iter().zip(&mut in_force).rev() {
-            undone = call.nesting.map_or(0, |nesting| nesting.calls_undone).max(undone);
-            *is_in_force = undone == 0;
-            undone = undone.saturating_sub(1);
-        }
-        in_force
+        self.program.calls_in_force()
+    }
+
+    pub fn claimed_rows(&self) -> tidemark_sql::claims::Taken {
+        self.program.claimed_rows()
+    }
+
+    /// Its name in its claims on rows.
+    pub fn claimant(&self) -> u64 {
+        self.program.seed
     }
 
     /// Brings a copy up to date with the calls that have been answered. A run that is refused, cancelled or timed out takes

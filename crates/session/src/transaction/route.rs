@@ -158,7 +158,7 @@ impl Transaction {
         true
     }
 
-    /// The owner has run its calls at `position`, and it stays open.
+    /// A leader has run its calls at `position`, and it stays open.
     pub(super) fn note_run_away(&mut self, position: Position, answers: &[Answer]) {
         if let Some(away) = &mut self.route.away {
             away.has_seen_present = true;

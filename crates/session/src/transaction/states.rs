@@ -481,6 +481,7 @@ impl Execution {
         let Transaction { program, interactive, location, demands, early_answers, .. } = &mut *self.transaction;
         let request_id = request_id.map(|it| it.after(early_answers.clone()));
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
+        program.stays_open = (self.ending == Ending::StayOpen).then_some(());
         // With an eager peer out of reach the commit is refused before it is replayed, because a `40001` would invite a
         // retry that cannot succeed. But a compare-and-set that has lost is told so, whatever other sites are doing.
         let written = interactive.as_ref().filter(|_| program.calls.iter().all(|call| call.won.is_none()));
@@ -496,6 +497,7 @@ impl Execution {
             awaits_standby: demands.awaits_standby,
             ..Request::default()
         };
+        program.stays_open = None;
         if request.program.len() > PROGRAM_BYTES_MAX {
             return State::failed(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
         }
@@ -537,6 +539,9 @@ impl Execution {
     }
 
     fn draw(self, shortfalls: Shortfalls) -> State {
+        if shortfalls.first().is_some_and(|(_, it)| it.lacks_claims && !it.lacks_values()) {
+            return self.send_to_leader();
+        }
         let demands = self.transaction.demands(&shortfalls);
         State::Drawing(Box::new(Drawing { execution: self, shortfalls, demands }))
     }
@@ -632,7 +637,7 @@ impl Execution {
 
     /// Acts on the report of a run, from this node or from the leader.
     fn conclude(mut self, FinishedRun { report, mut receipt }: FinishedRun) -> State {
-        let Report { mut answers, end, last_values, unused_locks, guesses, .. } = report;
+        let Report { mut answers, end, last_values, unused_locks, guesses, taken, .. } = report;
         let transaction = &mut *self.transaction;
         let mut max_lag = transaction.demands.read.freshness.max_lag;
         if let End::Repeat(_, Some(lag_micros)) = end {
@@ -663,7 +668,8 @@ impl Execution {
                 transaction.has_unchecked_error |= self.has_failed_validation && is_about_rows;
                 let is_repeatable = !self.has_failed_validation && !is_accidental(&error);
                 let ran_on_snapshot = transaction.interactive.is_some() && !self.was_sent;
-                transaction.program.calls[transaction.answered + answers.len()].guesses = guesses;
+                let failed = &mut transaction.program.calls[transaction.answered + answers.len()];
+                (failed.guesses, failed.taken) = (guesses, taken);
                 transaction.survive(&mut answers, &error, is_repeatable, ran_on_snapshot);
                 let results = Results { answers, last_values, unused_locks, receipt, warning };
                 return State::Concluded(Conclusion::CallFailed(self.transaction, results, cause));

@@ -241,7 +241,7 @@ impl Host for SimulatedHost {
         self.ask(Effect::AnnounceRows(locker, rows));
     }
 
-    fn repeat(&mut self, _: tidemark_executor::Program, _: Duration) {}
+    fn repeat(&mut self, _: Request, _: Duration) {}
 
     fn start_lease(&mut self, index: &Validation) -> Lease {
         let lease = LeaseState::new(index.clone());

@@ -378,7 +378,7 @@ impl<'run> Catalog<'run> {
 
     pub fn new_table_id(&mut self, name: &str) -> Result<TableId> {
         let counter = if is_temporary(name) { full_name(TEMPORARY_SCHEMA, "") } else { String::new() };
-        let serial = (self.counter(&counter)?.checked_add(1).filter(|&serial| serial < TableId::TEMPORARY))
+        let serial = (self.counter(&counter)?.checked_add(1).filter(|&serial| serial < TableId::NOTIFICATIONS.serial))
             .ok_or_else(|| fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "every table id has been used"))?;
         self.write(key(LAST_SERIAL, &counter), &Entry::LastSerial(serial))?;
         Ok(match is_temporary(name) {

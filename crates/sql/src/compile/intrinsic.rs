@@ -11,7 +11,7 @@ use crate::catalog::{Privilege, signature};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Intrinsic, Operation};
 use crate::syntax::request_id;
-use crate::syntax::tree::{Call, Expr as Written, LOCK_TABLE};
+use crate::syntax::tree::{Call, Expr as Written, LOCK_TABLE, NOTIFY};
 
 impl Compiler<'_> {
     /// None if it is a call of some other function.
@@ -23,6 +23,7 @@ impl Compiler<'_> {
             _ if !call.named.is_empty() => return Ok(None),
             (_, 1) if request_id::is_called_by(call) => return self.request_id(&call.arguments[0]).map(Some),
             (LOCK_TABLE, 3) => return self.lock_table(&call.arguments).map(Some),
+            (NOTIFY, 2) => (Operation::Notify { is_statement: true }, &[Type::Text, Type::Text], Type::Bool),
             ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
             ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
             ("exact_text", 1) if is_ours => return self.exact_text(&call.arguments[0]).map(Some),
@@ -43,6 +44,7 @@ impl Compiler<'_> {
             }
             ("gathered_keys", 1) if is_ours => (Operation::GatheredKeys, &[Type::Bytea], Type::Bytea),
             _ if !is_builtin_schema(&call.name) => return Ok(None),
+            ("pg_notify", 2) => (Operation::Notify { is_statement: false }, &[Type::Text, Type::Text], Type::Void),
             ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
             ("currval", 1) => (Operation::CurrentValue, &[Type::Text], Type::Int8),
             ("pg_trigger_depth", 0) => (Operation::TriggerDepth, &[], Type::Int4),
@@ -90,7 +92,11 @@ impl Compiler<'_> {
         self.unit.reads_feed_or_draw |=
             matches!(operation, Operation::FeedCursor | Operation::CurrentValue | Operation::LastValue);
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
-        self.unit.signals |= matches!(operation, Operation::Signal { .. } | Operation::ResetStatistics);
+        if matches!(operation, Operation::Notify { .. }) {
+            self.catalog.require_format_12("NOTIFY")?;
+        }
+        self.unit.signals |=
+            matches!(operation, Operation::Signal { .. } | Operation::ResetStatistics | Operation::Notify { .. });
         self.uses.sequence_calls +=
             usize::from(matches!(operation, Operation::NextValue | Operation::CurrentValue | Operation::LastValue));
         self.outlines.may_draw |= operation.names_sequence() && operation != Operation::CurrentValue;

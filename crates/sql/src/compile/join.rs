@@ -111,6 +111,7 @@ impl Compiler<'_> {
             return Err(unsupported("FOR UPDATE on the nullable side of an outer join", hint).into());
         }
         let locked = locking.map_or_else(Vec::new, |_| self.tables_read[first_table..].to_vec());
+        locking.inspect(|locking| self.keys.note_claimed(locking, &relation.name, &locked));
         let reads = if place.earlier.is_empty() { vec![] } else { self.references[first_reference..].to_vec() };
         let joined = Joined {
             may_be_kept,

@@ -1,4 +1,4 @@
-//! Carries the keys of the rows that `FOR UPDATE` locks up to the query's outputs, for [`crate::run`] to watch.
+//! Carries the keys of the rows that `FOR UPDATE` locks up to the query's outputs, for [`crate::run`] to watch or to claim.
 
 use std::sync::Arc;
 
@@ -9,7 +9,10 @@ use super::Compiler;
 use super::scope::Relation;
 use crate::Column;
 use crate::catalog::Table;
-use crate::plan::{Data, Expr, Locks, Select, Slot, Source};
+use crate::claims::{IfClaimed, Strength};
+use crate::error::{Result, unsupported};
+use crate::plan::{Claim, Data, Expr, Locks, Select, Slot, Source, Sources};
+use crate::syntax::tree::{self, Locking};
 
 #[derive(Default)]
 pub struct Keys {
@@ -19,7 +22,12 @@ pub struct Keys {
     passed_up: Vec<Key>,
     /// Those that are in the rows of subqueries. Their places are slots.
     carried: Vec<Key>,
+    /// Those of the queries whose `FROM` is being compiled.
+    claimed: Vec<Claimed>,
 }
+
+/// The first slot of a table's row, and how that is claimed.
+type Claimed = (Slot, Strength, IfClaimed);
 
 #[derive(Clone)]
 struct Key {
@@ -30,7 +38,44 @@ struct Key {
     places: Vec<usize>,
 }
 
+impl Keys {
+    /// For the `locked` tables of the relation with this `name`. As in PostgreSQL, the strongest of its clauses counts.
+    pub fn note_claimed(&mut self, locking: &Locking, name: &String, locked: &[(Slot, TableId)]) {
+        let clauses = locking.clauses.iter().filter(|(tables, ..)| tables.is_empty() || tables.contains(name));
+        if let Some((strength, if_claimed)) = clauses.clone().map(|it| it.1).max().zip(clauses.flat_map(|it| it.2).max()) {
+            let shared = locked.iter().filter(|(_, table)| !table.is_temporary());
+            self.claimed.extend(shared.map(|&(row, _)| (row, strength, if_claimed)));
+        }
+    }
+}
+
 impl Compiler<'_> {
+    /// As [`Self::sources`], with the tables that the query claims rows of.
+    pub fn claimed_sources(&mut self, written: &tree::Select) -> Result<(Sources, Vec<Claimed>)> {
+        let (first, were_wanted) = (self.keys.claimed.len(), self.keys.are_wanted);
+        if written.locking.as_ref().is_some_and(|locking| !locking.clauses.is_empty()) {
+            self.catalog.require_format_12("SKIP LOCKED or NOWAIT")?;
+            self.keys.are_wanted = true;
+        }
+        let sources = self.sources(written.from.as_ref(), written.locking.as_ref());
+        self.keys.are_wanted = were_wanted;
+        Ok((sources?, self.keys.claimed.split_off(first)))
+    }
+
+    /// Adds their keys to `outputs`.
+    pub fn claims(&mut self, claimed: Vec<Claimed>, relations: &[Relation], outputs: &mut Vec<Expr>) -> Result<Vec<Claim>> {
+        let (keys, mut claims) = (if claimed.is_empty() { vec![] } else { self.keys_in(relations) }, Vec::new());
+        for (row, strength, if_claimed) in claimed {
+            let key = keys.iter().find(|key| key.row == row).ok_or_else(|| {
+                let what = "SKIP LOCKED or NOWAIT on a view or a subquery whose rows are not simply its tables'";
+                unsupported(what, "Put the clause in the query that names the table, or write FOR UPDATE OF the others.")
+            })?;
+            let first_output = outputs.len();
+            claims.push(Claim { table: self.output_key(key, outputs).table, first_output, strength, if_claimed });
+        }
+        Ok(claims)
+    }
+
     /// Adds to `outputs` the keys of the `locked` tables, as far as a query's own `relations` have them.
     pub fn locks(
         &mut self,

@@ -287,6 +287,7 @@ pub fn compile_statement<'run>(
             (Action::Refresh(Box::new(compiler.refresh(&view, concurrently, with_data)?)), None)
         }
         Statement::Lock(locks) => (Action::Lock(compiler.expr(&locks)?.expr), None),
+        Statement::Notify(call) => (Action::Notify(compiler.expr(&call)?.expr), None),
         Statement::Role(statement) => {
             compiler.unit.writes = true;
             (Action::Role(statement), None)

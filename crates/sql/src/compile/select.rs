@@ -84,7 +84,7 @@ impl Compiler<'_> {
         let (first_mark, volatile_calls) = (self.outlines.mark(), self.volatile_calls);
         let (limit, offset) = (self.row_count(&written.limit, "LIMIT")?, self.row_count(&written.offset, "OFFSET")?);
         let first_slot = self.allocate(0);
-        let sources = self.sources(written.from.as_ref(), written.locking.as_ref())?;
+        let (sources, claimed) = self.claimed_sources(written)?;
 
         let slots = first_slot..self.allocate(0);
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
@@ -129,7 +129,9 @@ impl Compiler<'_> {
         if outside.takes_keys && !groups && !written.distinct && distinct_on.is_empty() && expansion.is_none() {
             self.pass_keys_up(&relations, &mut outputs.exprs);
         }
+        let claims = self.claims(claimed, &relations, &mut outputs.exprs)?;
         let mut select = Select {
+            claims,
             grouping: groups.then_some(Grouping {
                 keys,
                 grouping_sets,
@@ -154,7 +156,7 @@ impl Compiler<'_> {
             offset,
             ..Select::all_of(Source::Unplanned(Box::new(sources)), 0..0)
         };
-        if outside.is_exists && !select.distinct {
+        if outside.is_exists && !select.distinct && select.claims.is_empty() {
             (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
             select.locks = None;
         }

@@ -123,6 +123,10 @@ pub enum Operation {
     Lock(crate::advisory::LockCall),
     /// The arguments give the table's serial and its name.
     LockTable(crate::advisory::LockCall),
+    /// The arguments give the channel and the payload.
+    Notify {
+        is_statement: bool,
+    },
     /// The argument gives the process id.
     Signal {
         terminates: bool,

@@ -27,7 +27,7 @@ pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, Subque
 pub use formulas::Formulas;
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, GroupingSets, Hashing,
-    Input, Kept, LateOutputs, Locks, Needs, NumberUse, Probe, Recursion, Scan, Select, SetCall, SortKey, Source,
+    Input, Kept, LateOutputs, Claim, Locks, Needs, NumberUse, Probe, Recursion, Scan, Select, SetCall, SortKey, Source,
     Stored,
 };
 pub use reach::{Hiding, KeyTest, Match, Reach, RowTest, Test};
@@ -107,6 +107,7 @@ pub enum Action {
     Refresh(Box<Refresh>),
     /// `LOCK TABLE`.
     Lock(Expr),
+    Notify(Expr),
     Do(Vec<Step>),
     /// No names means all.
     SetConstraints(Vec<Name>, bool),

@@ -34,6 +34,8 @@ pub struct Select {
     pub for_update: bool,
     /// Set if it has `FOR UPDATE` or is a whole statement with one inside, unless that statement is a write.
     pub locks: Option<Box<Locks>>,
+    /// The tables that it locks with `SKIP LOCKED` or `NOWAIT`.
+    pub claims: Vec<Claim>,
     pub grouping: Option<Grouping>,
     pub expansion: Option<Box<Expansion>>,
     /// The first `width` are the result. The rest are only for sorting.
@@ -78,6 +80,7 @@ impl Select {
             picks_among_ties: false,
             for_update: false,
             locks: None,
+            claims: vec![],
             grouping: None,
             expansion: None,
             late: None,
@@ -109,6 +112,16 @@ impl Select {
             .chain(sets.flatten().flat_map(|call| &call.arguments))
             .chain(expansion.flat_map(|it| &it.windows).flat_map(|windows| &windows.inputs))
     }
+}
+
+/// One table of which a query [claims](crate::claims) a row for each of its own.
+#[derive(Clone)]
+pub struct Claim {
+    pub table: Arc<Table>,
+    /// Where the columns of its key begin among the query's outputs.
+    pub first_output: usize,
+    pub strength: crate::claims::Strength,
+    pub if_claimed: crate::claims::IfClaimed,
 }
 
 /// Which stored rows a query locks for each row of its result.

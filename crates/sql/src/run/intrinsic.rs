@@ -28,7 +28,7 @@ impl<'run> Machine<'run> {
         let mut values = Values::new();
         self.values(&intrinsic.arguments, &mut values)?;
         self.spend(32)?;
-        if values.iter().any(Value::is_null) {
+        if values.iter().any(Value::is_null) && !matches!(intrinsic.operation, Operation::Notify { .. }) {
             return Ok(Value::Null);
         }
         let text = |index: usize| values[index].as_str().unwrap_or_default();
@@ -50,6 +50,9 @@ impl<'run> Machine<'run> {
                     return Err(fail(sqlstate::LOCK_NOT_AVAILABLE, message).into());
                 }
                 return Ok(true.into());
+            }
+            Operation::Notify { is_statement } => {
+                return self.notify(text(0), text(1)).map(|void| if is_statement { true.into() } else { void });
             }
             Operation::Signal { terminates } => return self.signal(values[0].as_int().unwrap_or_default(), terminates),
             Operation::BlockingProcesses => return self.blocking_processes(values[0].as_int().unwrap_or_default()),
@@ -105,6 +108,23 @@ impl<'run> Machine<'run> {
             }
             _ => self.last_value(Some(&sequence)),
         }
+    }
+
+    fn notify(&mut self, channel: &str, payload: &str) -> Result<Value> {
+        // It makes a commit at the leader, where a reader has no business.
+        if self.level == Group::Reader {
+            return Err(Group::Writer.denied().into());
+        }
+        if self.rows_left == Some(0) {
+            let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
+            return Err(unsupported("pg_notify in a row that may never be fetched", hint).into());
+        }
+        self.effect_count += 1;
+        self.spend(payload.len() / 8)?;
+        crate::notifications::add(channel, payload, self.access)?;
+        let pending = self.access.scratch().memory();
+        self.access.hold(self.memory.get() + pending)?;
+        Ok(Value::VOID)
     }
 
     /// The one row of `SELECT * FROM sequence`, which shows this site's counter, except to `pg_dump`.

@@ -12,7 +12,7 @@
 //! - Queries: `select` filters and limits them, `sorted` puts them in order, `group` aggregates them, `sorter` spills them, and `expansion` adds sets and `window` functions.
 //! - Writes: `write`, `joined_write` and `merge`, with `constraints`, `references`, `row_identity` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
-//!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
+//!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out, and `claims` skips or takes them.
 //!   `counters` has a replay show the numbers that its client saw, and turns what is written back into differences.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
@@ -20,6 +20,7 @@ mod activity;
 mod agreement;
 mod attempt;
 mod busy_columns;
+mod claims;
 mod combination;
 mod constraints;
 mod counters;
@@ -521,6 +522,7 @@ impl<'run> Machine<'run> {
             Action::CreateFrom(create) => self.create_from(create),
             Action::Refresh(refresh) => self.refresh(refresh),
             Action::Lock(locks) => self.value(locks).map(|_| Tag::LockTable),
+            Action::Notify(call) => self.value(call).map(|_| Tag::Notify),
             Action::SetConstraints(names, is_deferred) => {
                 self.set_constraints(names, *is_deferred).map(|()| Tag::SetConstraints)
             }

@@ -49,6 +49,9 @@ impl<'run> Machine<'run> {
         let mut seen = 0;
         let mut deliver = |machine: &mut Self, row: &mut [Value]| {
             seen += 1;
+            if !select.claims.is_empty() && seen <= end {
+                machine.claim_row(select, row)?;
+            }
             if let Some(late) = select.late.as_ref().filter(|_| seen <= end) {
                 machine.complete(late, row)?;
             }
@@ -105,13 +108,16 @@ impl<'run> Machine<'run> {
         wanted: u64,
         sink: &mut impl FnMut(&mut Self, &mut [Value]) -> Result,
     ) -> Result {
+        let early = if select.stops_early { wanted } else { ALL };
+        if !select.claims.is_empty() {
+            return self.unclaimed_rows(select, early, sink);
+        }
         let mut row = Values::new();
         let mut visit = |machine: &mut Self| {
             row.clear();
             machine.values(&select.outputs, &mut row)?;
             sink(machine, &mut row)
         };
-        let early = if select.stops_early { wanted } else { ALL };
         match (&select.expansion, &select.grouping) {
             (None, None) if select.leading.is_some() => self.leading_rows(select, wanted, &mut visit),
             (None, None) => self.rows(select, select.direction, early, &mut visit),
@@ -163,7 +169,7 @@ impl<'run> Machine<'run> {
             Source::Nothing => Ok(()),
             Source::Join(inputs) => self.follow_join(inputs, wanted, &mut |machine, _| visit(machine)),
             // Each of its rows then counts as one.
-            Source::Select(inner) if filter.is_none() && !select.distinct => {
+            Source::Select(inner) if filter.is_none() && !select.distinct && select.claims.is_empty() => {
                 let mut offer = |machine: &mut Self, row: &mut [Value]| {
                     machine.set_row(select.row.start, row);
                     visit(machine).map(drop)

@@ -83,6 +83,9 @@ impl<'run> Machine<'run> {
                 _ => {}
             }
         }
+        if !select.claims.is_empty() && self.skips(select, |_, at| Ok(row[at].clone()))? {
+            return Ok(0);
+        }
         self.add_to_sort(sorter, row)?;
         let count = sorter.buffer.rows.len();
         if select.distinct_on.is_empty()

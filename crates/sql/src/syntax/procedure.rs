@@ -172,8 +172,8 @@ fn step(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
         Some("get") => diagnostics(cursor)?,
         Some("perform") => Step::Perform(parse_select_list(cursor.text_until(&[]))?),
         Some(_) => Step::Nothing,
-        None if cursor.at("lock") => match parse_statement(cursor.text_until(&[]))? {
-            Statement::Lock(condition) => Step::Assert { condition, message: None },
+        None if cursor.at("lock") || cursor.at("notify") => match parse_statement(cursor.text_until(&[]))? {
+            Statement::Lock(condition) | Statement::Notify(condition) => Step::Assert { condition, message: None },
             _ => return Err(cursor.unexpected()),
         },
         None => run(cursor)?,

@@ -27,6 +27,7 @@ const SESSION_WORDS: &[&str] = &[
     "declare",
     "fetch",
     "move",
+    "listen",
     "unlisten",
     "prepare",
     "execute",

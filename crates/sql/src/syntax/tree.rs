@@ -12,6 +12,8 @@ pub const GROUPING: &str = "grouping\0";
 
 /// The same for `LOCK TABLE`. It takes a table's name, the number of the mode, and whether to wait.
 pub const LOCK_TABLE: &str = "lock\0";
+/// The same for `NOTIFY`. It is true.
+pub const NOTIFY: &str = "notify\0";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
@@ -29,6 +31,8 @@ pub enum Statement {
     },
     /// `LOCK TABLE`, as a condition that takes the locks.
     Lock(Expr),
+    /// `NOTIFY`, as a call of `pg_notify`.
+    Notify(Expr),
     /// With whether it is to be run too.
     Explain(Data, bool),
     /// A `DO` block's source.
@@ -86,11 +90,13 @@ pub struct GroupingSets {
     pub distinct: bool,
 }
 
-/// `FOR UPDATE`, or a weaker lock: all four strengths are the same queue here.
+/// `FOR UPDATE`, or a weaker lock. All four strengths are the same queue here, but not the same claim.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Locking {
     /// What follows `OF`. None means all.
     pub tables: Vec<String>,
+    /// Each clause with its own such list. There are none unless one has `SKIP LOCKED` or `NOWAIT`.
+    pub clauses: Vec<(Vec<String>, crate::claims::Strength, Option<crate::claims::IfClaimed>)>,
 }
 
 /// One query of a `WITH`.

@@ -1,5 +1,6 @@
 //! What sessions add to PostgreSQL's behaviour: replay at COMMIT, request ids, positions and freshness.
 
+mod claims;
 mod early_draws;
 mod feed;
 mod forwarding;
@@ -11,6 +12,7 @@ mod locks;
 mod long_scans;
 mod messages;
 mod new_storage;
+mod notifications;
 mod outages;
 mod outcomes;
 mod placed_tables;

@@ -109,6 +109,11 @@ impl Cluster {
         serde_json::from_str(&self.report("status --json")).unwrap()
     }
 
+    pub fn leader(&self, site: &str) -> String {
+        let leader = eventually(|| self.status()["sites"][site]["leader"].clone(), Value::is_string);
+        leader.as_str().unwrap().to_owned()
+    }
+
     /// What a command prints, though it may fail, as `status` does while a site is down.
     pub fn report(&self, words: &str) -> String {
         String::from_utf8(self.command(words).output().unwrap().stdout).unwrap()

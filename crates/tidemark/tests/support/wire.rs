@@ -6,6 +6,7 @@
 //! | RowDescription, DataRow | `<a,b>`, `[1,x]` |
 //! | CommandComplete | its tag |
 //! | an error, a notice | `!42P01`, `?25P01` |
+//! | a notification | `channel:payload` |
 //! | ReadyForQuery | `idle`, `open` or `failed` |
 
 use std::collections::BTreeMap;
@@ -192,6 +193,10 @@ impl Wire {
             b'H' => "copy out".into(),
             b'c' => "copy done".into(),
             b'd' => body.escape_ascii().to_string(),
+            b'A' => {
+                body.advance(4);
+                format!("{}:{}", string(&mut body), string(&mut body))
+            }
             b'C' => string(&mut body),
             b'S' => format!("{}={}", string(&mut body), string(&mut body)),
             b'Z' => ["idle", "open", "failed"][b"ITE".iter().position(|status| *status == body[0]).unwrap()].into(),

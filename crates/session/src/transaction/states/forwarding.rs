@@ -73,6 +73,14 @@ impl Execution {
             }
             return self.conclude(run);
         }
+        // It has gone there for its claims, and goes on with a snapshot that has the rows as it was given them.
+        if self.ending == Ending::StayOpen {
+            if matches!(run.report.end, End::Done | End::Failed(_)) {
+                self.transaction.note_run_away(run.receipt.position, &run.report.answers);
+                self.transaction.has_tried_to_write = true;
+            }
+            return self.conclude(run);
+        }
         let Some(sites) = others else { return self.conclude(run) };
         // The leader has committed nothing. Its answers are recorded as a read's, once those sites have had their say.
         (self.other_destinations, self.transaction.has_tried_to_write) = (sites, true);

@@ -205,7 +205,7 @@ fn take_order(query: &mut Select, columns: &[Expr], row: &Range<Slot>, goal: Goa
 /// The `LIMIT` and the `OFFSET` of a query together, if that can be computed again inside it.
 pub fn total_limit(select: &Select) -> Option<Expr> {
     let is_plain = select.grouping.is_none() && !select.distinct && select.expansion.is_none();
-    let limit = select.limit.as_ref().filter(|_| is_plain)?;
+    let limit = select.limit.as_ref().filter(|_| is_plain && select.claims.is_empty())?;
     let Some(offset) = &select.offset else {
         return (limit.reads_no_table() && !limit.is_volatile()).then(|| limit.clone());
     };

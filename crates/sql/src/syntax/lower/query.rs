@@ -9,6 +9,7 @@ use pg_query::{Node, NodeEnum};
 
 use super::names::{given, identifiers, operator, starred_table};
 use super::{Lowering, each, inner, items, refuse, refused, required};
+use crate::claims::{IfClaimed, Strength};
 use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupported};
 use crate::stack;
 use crate::syntax::tree::{Combination, Data, Expr, Item, Locking, NamedQuery, Order, Select, SetOperator, Source};
@@ -192,23 +193,31 @@ fn refuse_writes(queries: &[Arc<NamedQuery>]) -> Checked<()> {
     refuse(&[(writes, "a write in a WITH that is not at the top level")], "Move it to the statement's own WITH.")
 }
 
-/// Only the leader knows who is queued for a row, so a statement can neither skip such rows nor fail on them at once.
 fn locking(written: &[Node]) -> Checked<Option<Locking>> {
-    let locks = each!(written, LockingClause).collect::<Checked<Vec<_>>>()?;
-    let mut tables = Vec::new();
-    for table in locks.iter().flat_map(|lock| each!(lock.locked_rels, RangeVar)) {
-        match table? {
-            table if table.schemaname.is_empty() => tables.push(table.relname.clone()),
-            _ => return Err(syntax_error("FOR UPDATE must specify unqualified relation names")),
-        }
+    let mut clauses = Vec::new();
+    for lock in each!(written, LockingClause) {
+        let name = |table: Checked<&pg::RangeVar>| match table? {
+            table if table.schemaname.is_empty() => Ok(table.relname.clone()),
+            _ => Err(syntax_error("FOR UPDATE must specify unqualified relation names")),
+        };
+        let lock = lock?;
+        let strength = match lock.strength() {
+            pg::LockClauseStrength::LcsForkeyshare => Strength::KeyShare,
+            pg::LockClauseStrength::LcsForshare => Strength::Share,
+            pg::LockClauseStrength::LcsFornokeyupdate => Strength::NoKeyUpdate,
+            _ => Strength::Update,
+        };
+        let if_claimed = match lock.wait_policy() {
+            LockWaitPolicy::LockWaitSkip => Some(IfClaimed::Skip),
+            LockWaitPolicy::LockWaitError => Some(IfClaimed::Fail),
+            _ => None,
+        };
+        clauses.push((each!(lock.locked_rels, RangeVar).map(name).collect::<Checked<Vec<_>>>()?, strength, if_claimed));
     }
-    if locks.iter().any(|lock| lock.locked_rels.is_empty()) {
-        tables.clear();
+    let is_for_all = clauses.iter().any(|(tables, ..)| tables.is_empty());
+    let tables = clauses.iter().filter(|_| !is_for_all).flat_map(|(tables, ..)| tables).cloned().collect();
+    if clauses.iter().all(|(.., if_claimed)| if_claimed.is_none()) {
+        clauses.clear();
     }
-    let has = |policy| locks.iter().any(|lock| lock.wait_policy() == policy);
-    refuse(
-        &[(has(LockWaitPolicy::LockWaitError), "NOWAIT"), (has(LockWaitPolicy::LockWaitSkip), "SKIP LOCKED")],
-        "Use a plain FOR UPDATE, with a statement_timeout to bound its wait. After waiting, it selects its rows afresh.",
-    )?;
-    Ok((!locks.is_empty()).then_some(Locking { tables }))
+    Ok((!written.is_empty()).then_some(Locking { tables, clauses }))
 }

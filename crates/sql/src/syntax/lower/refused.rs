@@ -14,12 +14,11 @@ const STATEMENTS: &[(&[&str], &str)] = &[
     (&["checkpoint", "cluster", "reindex"],
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),
-    (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, cursor, max_rows)."),
     
     (&["comment", "import", "load", "reassign", "security"], "Leave it out."),
     // Each of these works as a statement of its own.
     (&["abort", "begin", "close", "commit", "copy", "deallocate", "declare", "discard", "explain", "fetch", "move", "grant",
-        "refresh", "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "unlisten"],
+        "refresh", "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "listen", "unlisten"],
         "Send it as a statement of its own. It cannot stand in a function, in a procedure or after EXPLAIN."),
 ];
 

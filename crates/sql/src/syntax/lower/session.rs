@@ -61,7 +61,8 @@ impl Lowering<'_> {
                     each!(&lock.relations, RangeVar).map(|it| table_name(it?).map(written)).collect::<Checked<_>>()?,
                 )
             }
-            NodeEnum::UnlistenStmt(_) => Command::Unlisten,
+            NodeEnum::ListenStmt(listen) => Command::Listen(listen.conditionname.clone()),
+            NodeEnum::UnlistenStmt(it) => Command::Unlisten(Some(it.conditionname.clone()).filter(|it| !it.is_empty())),
             NodeEnum::DeallocateStmt(pg::DeallocateStmt { name, isall, location: _ }) => {
                 Command::Deallocate((!isall).then(|| name.clone()))
             }

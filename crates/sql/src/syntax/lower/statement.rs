@@ -7,7 +7,7 @@ use super::names::{identifiers, name};
 use super::{Lowering, each, inner, items, objects, refuse, refused, required, role};
 use crate::error::{Checked, unsupported};
 use crate::syntax::schema_tree::Schema;
-use crate::syntax::tree::{Data, Statement};
+use crate::syntax::tree::{Expr, NOTIFY, Data, Statement};
 
 impl Lowering<'_> {
     pub fn statement(self, written: &NodeEnum) -> Checked<Statement> {
@@ -30,6 +30,10 @@ impl Lowering<'_> {
             NodeEnum::CreateTableAsStmt(create) => self.create_from(create)?,
             NodeEnum::RefreshMatViewStmt(refresh) => super::derived::refresh(refresh)?,
             NodeEnum::LockStmt(lock) => Statement::Lock(objects::lock(lock)?),
+            NodeEnum::NotifyStmt(pg::NotifyStmt { conditionname, payload, payload_location: _ }) => {
+                let arguments = [conditionname, payload].map(|text| Expr::String(text.clone()));
+                Statement::Notify(Expr::call(NOTIFY, arguments.into()))
+            }
             NodeEnum::CreateExtensionStmt(create) => Statement::Schema(self.create_extension(create)?),
             NodeEnum::CreateSchemaStmt(create) => Statement::Schema(objects::create_schema(create)?),
             NodeEnum::CommentStmt(comment) => Statement::Schema(self.comment(comment)?),

@@ -97,7 +97,7 @@ impl LastWrites<'_> {
         }
         inventory.versions_between(self.placement.site_name(self.site), self.between, |key, position, value| {
             let table = Fragment::of(key).table;
-            if table.layout < LayoutId::PRIVATE || table.is_index() {
+            if table.layout < LayoutId::PRIVATE || table.is_index() || table == tidemark_base::TableId::NOTIFICATIONS {
                 return;
             }
             if position > self.between.0 && self.placement.is_committer(self.site, position) {

@@ -1,0 +1,54 @@
+//! What the leader's run of a program does about [claims on rows](tidemark_sql::claims), once its calls have run.
+
+use tidemark_base::{Access, Stop};
+use tidemark_sql::Error;
+use tidemark_sql::claims::{self, Claiming, Taken};
+
+use crate::{Call, End, Program, Report};
+
+impl Program {
+    /// Whether each call is still in force, as opposed to rolled back.
+    pub fn calls_in_force(&self) -> Vec<bool> {
+        let (mut in_force, mut undone) = (vec![true; self.calls.len()], 0);
+        for (call, is_in_force) in self.calls.iter().zip(&mut in_force).rev() {
+            undone = call.nesting.map_or(0, |nesting| nesting.calls_undone).max(undone);
+            *is_in_force = undone == 0;
+            undone = undone.saturating_sub(1);
+        }
+        in_force
+    }
+
+    /// The rows that its answered calls have claimed, and that no ROLLBACK TO has given up.
+    pub fn claimed_rows(&self) -> Taken {
+        let mut rows = Taken::default();
+        if self.calls.iter().any(|call| call.taken.is_some()) {
+            let calls = self.calls.iter().zip(self.calls_in_force()).filter(|(_, is_in_force)| *is_in_force);
+            calls.filter_map(|(call, _)| call.taken.as_ref()).for_each(|taken| rows.merge(taken));
+        }
+        rows
+    }
+
+    #[inline]
+    pub(crate) fn claiming(&self, call: &Call, is_on_snapshot: bool) -> Claiming {
+        match call.seen {
+            Some(_) => Claiming::Decided(call.taken.clone()),
+            None if is_on_snapshot => Claiming::Undecided,
+            None => Claiming::Deciding { claimant: self.seed, taken: self.stays_open.map(|_| Taken::default()) },
+        }
+    }
+}
+
+/// For a program that stays open. If its new answers have taken rows, their claims become the run's only writes.
+pub(crate) fn make(program: &Program, report: &mut Report, access: &mut dyn Access) -> Result<(), Stop> {
+    let mut rows = Taken::default();
+    report.answers.iter().filter_map(|answer| answer.taken.as_ref()).for_each(|taken| rows.merge(taken));
+    if matches!(report.end, End::Done | End::Failed(_)) && !rows.is_empty() {
+        access.undo_from(0);
+        access.begin_step(None);
+        match Error::apart(claims::make(program.seed, &rows, access))? {
+            Ok(()) => report.has_claimed = true,
+            Err(error) => *report = Report::failed(error),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! Wakes a node's listeners when it has new [notifications](tidemark_sql::notifications), and sweeps their rows away.
+//!
+//! A node has hundreds of views a second. So one task looks at each, and only while somebody is listening.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_sql::notifications::{last_number, unswept};
+use tokio::sync::{Notify, watch};
+
+use crate::Backend;
+use crate::looks::{look_in_background, next_look};
+use crate::shared::Front;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Several nodes need not sweep the same rows, so each looks this many intervals after the last time, at random.
+const SWEEP_INTERVALS: std::ops::Range<u32> = 2..8;
+
+#[derive(Default)]
+pub struct Herald {
+    /// The last number that the node has.
+    last: watch::Sender<u64>,
+    has_listener: Notify,
+}
+
+impl Herald {
+    /// Completes once the node has a notification after this number.
+    pub async fn passes(&self, heard: u64) {
+        let mut last = self.last.subscribe();
+        self.has_listener.notify_one();
+        // The sender is this herald's own, and so outlives the wait.
+        drop(last.wait_for(|&last| last > heard).await);
+    }
+}
+
+/// Never returns.
+pub async fn wake_listeners(front: Arc<Front>) {
+    let (herald, mut views) = (&front.herald, front.backend.views().clone());
+    loop {
+        views.mark_unchanged();
+        if let Some((Some(number), _)) = front.backend.read_newest(last_number) {
+            herald.last.send_if_modified(|last| std::mem::replace(last, number) != number);
+        }
+        if views.changed().await.is_err() {
+            std::future::pending::<()>().await;
+        }
+        if herald.last.receiver_count() == 0 {
+            herald.has_listener.notified().await;
+        }
+    }
+}
+
+/// Never returns.
+pub async fn sweep_notifications(backend: Arc<dyn Backend>) {
+    loop {
+        for _ in 0..rand::random_range(SWEEP_INTERVALS) {
+            next_look(SWEEP_INTERVAL).await;
+        }
+        while let Some(keys) = look_in_background(&backend, unswept).await.filter(|keys| !keys.is_empty()) {
+            let is_last = keys.len() < tidemark_sql::notifications::SWEPT_ROWS_MAX;
+            let program = Program::of(Call::new(Statement::plain(""), Input::Sweep(keys)));
+            if !matches!(backend.run(&program).await, tidemark_core::Outcome::Finished(_)) || is_last {
+                break;
+            }
+        }
+    }
+}

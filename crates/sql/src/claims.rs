@@ -1,0 +1,245 @@
+//! Claims on rows, which `SKIP LOCKED` and `NOWAIT` take and respect. journal/row-claims.md has the reasons.
+//!
+//! A claim is a row in a private table of the site that writes the claimed row. So the leader decides who gets it, and it outlives
+//! that leader. A transaction that commits at once only looks at claims. One that stays open sends the statement to the leader,
+//! whose run takes back its writes and [commits its claims](make) instead. Every replay is given the rows that the statement
+//! [has taken](Taken), and treats all others as locked. Its COMMIT fails unless it can [end](end) each claim itself.
+//!
+//! A claimant's node renews its **lease**, which is a row apart so that no long commit has to run again for it. Any node may
+//! [expire](Upkeep::Expire) a claimant that it has watched in vain. So no run reads a clock, and no clock bears on what commits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, TableId, encoding};
+
+use crate::catalog;
+use crate::error::{Result, SqlError, fail, sqlstate};
+
+/// What follows the fragment in a key: this and a row's key, or the next and a claimant.
+const CLAIM: u8 = b'c';
+const LEASE: u8 = b'l';
+const PAGE_ROWS: usize = 512;
+
+/// In PostgreSQL's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Strength {
+    #[n(0)]
+    KeyShare,
+    #[n(1)]
+    Share,
+    #[n(2)]
+    NoKeyUpdate,
+    #[n(3)]
+    Update,
+}
+
+/// What a query does with a row that another transaction has claimed. The later one wins, if its clauses disagree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum IfClaimed {
+    Skip,
+    Fail,
+}
+
+/// The keys of the rows that one statement has taken.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Taken(BTreeMap<ByteVec, Strength>);
+
+/// How one statement learns whether a row is free.
+#[derive(Clone, Debug, Default)]
+pub enum Claiming {
+    /// It cannot, and asks to be sent to the leader.
+    #[default]
+    Undecided,
+    /// From the claims. It notes what it takes only if its transaction stays open.
+    Deciding { claimant: u64, taken: Option<Taken> },
+    /// Its client has seen its answer.
+    Decided(Option<Arc<Taken>>),
+}
+
+/// What a node does about claims, in a transaction of its own. Doing any twice does no harm.
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Upkeep {
+    #[n(0)]
+    Renew(#[n(0)] u64),
+    #[n(1)]
+    Release(#[n(0)] u64, #[n(1)] Taken),
+    /// Ends these claims, unless the lease has been renewed since it was seen.
+    #[n(2)]
+    Expire(#[n(0)] u64, #[n(1)] Claimant),
+}
+
+/// What the table has of one transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Claimant {
+    #[n(0)]
+    pub rows: Taken,
+    #[n(1)]
+    pub renewed_at: Option<Position>,
+}
+
+/// The value of a claim's row. This is a disk format.
+type Holders = BTreeMap<u64, Strength>;
+
+impl Strength {
+    fn excludes(self, other: Self) -> bool {
+        self as u8 + other as u8 >= Self::Update as u8
+    }
+}
+
+impl Taken {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.0.keys().map(|key| key.len() + 2 * size_of::<ByteVec>()).sum()
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(key, &strength)| self.add(key, strength));
+    }
+
+    /// Removes the rows that are not among those `kept`, and returns them.
+    pub fn split_off_others(&mut self, kept: &Self) -> Self {
+        Self(self.0.extract_if(.., |key, _| !kept.0.contains_key(key)).collect())
+    }
+
+    pub(crate) fn add(&mut self, key: &[u8], strength: Strength) {
+        let held = self.0.entry(key.to_vec().into()).or_insert(strength);
+        *held = strength.max(*held);
+    }
+}
+
+impl Claiming {
+    /// None if only the leader can tell.
+    pub(crate) fn is_free(&self, key: &[u8], strength: Strength, access: &mut dyn Access) -> Result<Option<bool>> {
+        Ok(match self {
+            Self::Undecided => None,
+            Self::Decided(taken) => {
+                let held = taken.as_ref().and_then(|taken| taken.0.get(&ByteVec::from(key.to_vec())));
+                Some(held.is_some_and(|&held| held >= strength))
+            }
+            Self::Deciding { claimant, .. } => {
+                let holders = holders(&claim_key(key, access), access)?;
+                Some(holders.iter().all(|(holder, held)| holder == claimant || !held.excludes(strength)))
+            }
+        })
+    }
+
+    pub fn take_taken(&mut self) -> Option<Arc<Taken>> {
+        let Self::Deciding { taken, .. } = self else { return None };
+        taken.take().filter(|taken| !taken.is_empty()).map(Into::into)
+    }
+}
+
+impl Upkeep {
+    pub fn apply(&self, access: &mut dyn Access) -> Result {
+        match self {
+            Self::Renew(claimant) => access.put(lease_key(*claimant, access), Bytes::new()).map(drop)?,
+            Self::Release(claimant, rows) => drop(release(*claimant, rows, access)?),
+            Self::Expire(claimant, seen) => {
+                let lease = lease_key(*claimant, access);
+                if access.get(&lease)?.map(|row| row.position) == seen.renewed_at {
+                    release(*claimant, &seen.rows, access)?;
+                    seen.renewed_at.map_or(Ok(()), |_| access.delete(lease))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The same run has found the `rows` free.
+pub fn make(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result {
+    for (key, &strength) in &rows.0 {
+        let key = claim_key(key, access);
+        let mut holders = holders(&key, access)?;
+        holders.entry(claimant).and_modify(|held| *held = strength.max(*held)).or_insert(strength);
+        access.put(key, encoding::encode(&holders).into())?;
+    }
+    Ok(())
+}
+
+/// For a transaction that commits. Its lease, if it has lasted long enough to have one, is left to expire.
+pub fn end(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result {
+    if release(claimant, rows, access)? { Ok(()) } else { Err(claim_lost().into()) }
+}
+
+/// All that have a claim or a lease.
+pub fn claimants(access: &mut dyn Access) -> Result<BTreeMap<u64, Claimant>> {
+    let mut all = BTreeMap::<u64, Claimant>::new();
+    for (key, row) in rows_in(fragment(access).span(), usize::MAX, access)? {
+        match key[Fragment::BYTES..].split_first() {
+            Some((&CLAIM, claimed)) => {
+                for (holder, strength) in decode(&row)? {
+                    all.entry(holder).or_default().rows.add(claimed, strength);
+                }
+            }
+            Some((&LEASE, rest)) if let Some(&holder) = rest.first_chunk() => {
+                all.entry(u64::from_be_bytes(holder)).or_default().renewed_at = Some(row.position);
+            }
+            _ => return Err(catalog::unreadable().into()),
+        }
+    }
+    Ok(all)
+}
+
+/// Stops at the page that brings them to `most`.
+pub(crate) fn rows_in(mut span: Span, most: usize, access: &mut dyn Access) -> Result<Vec<(Bytes, Row)>> {
+    let mut rows = Vec::new();
+    loop {
+        let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
+        let has_more = page.advance(&mut span, Direction::Forward);
+        rows.extend(page.rows);
+        if !has_more || rows.len() >= most {
+            return Ok(rows);
+        }
+    }
+}
+
+/// Returns whether it still had them all.
+fn release(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result<bool> {
+    let mut had_all = true;
+    for key in rows.0.keys() {
+        let key = claim_key(key, access);
+        let mut holders = holders(&key, access)?;
+        match holders.remove(&claimant) {
+            None => had_all = false,
+            Some(_) if holders.is_empty() => access.delete(key)?,
+            Some(_) => access.put(key, encoding::encode(&holders).into()).map(drop)?,
+        }
+    }
+    Ok(had_all)
+}
+
+fn claim_lost() -> SqlError {
+    fail(sqlstate::SERIALIZATION_FAILURE, "this transaction has lost its claim on a row")
+        .with_detail("Its node was out of touch with the site's leader for too long, so others could take the row.")
+        .with_hint("Retry the transaction.")
+}
+
+fn holders(key: &[u8], access: &mut dyn Access) -> Result<Holders> {
+    access.get(key)?.as_ref().map_or(Ok(Holders::new()), decode)
+}
+
+fn decode(row: &Row) -> Result<Holders> {
+    Ok(encoding::decode(&row.value).map_err(|_| catalog::unreadable())?)
+}
+
+fn fragment(access: &dyn Access) -> Fragment {
+    Fragment { table: TableId::CLAIMS, owner: access.placement().owner_of(access.site()) }
+}
+
+fn claim_key(row: &[u8], access: &dyn Access) -> Bytes {
+    fragment(access).key(&[&[CLAIM], row].concat())
+}
+
+fn lease_key(claimant: u64, access: &dyn Access) -> Bytes {
+    fragment(access).key(&[&[LEASE][..], &claimant.to_be_bytes()].concat())
+}

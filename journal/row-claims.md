@@ -1,0 +1,40 @@
+# Claims on rows
+
+**The problem.** Of five stock job queues, four needed `FOR UPDATE SKIP LOCKED`. A block holds no lock here: it reads a snapshot, and its statements run
+again at COMMIT. That gives a queue three faults:
+
+1. Every worker's snapshot shows the same first job, and all but one get `40001` after doing it.
+2. The queue behind a plain `FOR UPDATE` keeps a place for one second, in the leader's memory. A job may take an hour, and leaders die.
+3. A replay of `ORDER BY id LIMIT 1` gives another row as soon as an earlier job is added or released, although nothing is wrong.
+
+## Who decides
+
+| option | why not |
+| --- | --- |
+| Lengthen the leader's leases | They are lost with the leader, so a failover would hand every running job out again. They also stop the site's clock. |
+| Run on the snapshot, and ask the leader for the rows found, as advisory locks do | All idle workers find the same row. The last of n needs n tries, each a commit. |
+| Claims in a new kind of log event | A new state in the core, in its snapshots and in its comparisons, for what a row already gives. |
+| **Run the statement at the leader, take its writes back, and commit only rows that record its claims** | Chosen. |
+
+The leader runs one transaction at a time, so one trip always gets a free row. A forwarded block already sent statements to a leader without effect, so the
+session needed no new state, and claims at another port came with it. The core knows nothing of claims.
+
+A statement first runs on its snapshot, and leaves for the leader only when it comes to take a row. So nothing need be known of it beforehand, which covers
+triggers and `EXECUTE`, and a poll of an empty queue writes nothing.
+
+## What a replay checks
+
+A call keeps the keys that it **took**, and its replay skips every other row. Keeping those that it *skipped* would be closer to the serial order, but then each
+new job with a higher priority fails every running worker. The rows taken are still read, filtered and shown again, so a job that was cancelled meanwhile fails its worker.
+The same list serves `NOWAIT`, whose error then repeats under a savepoint without any special case.
+
+## Expiry
+
+A run has no clock, and a wall clock that is wrong must not end claims. So a claimant's node rewrites a lease every 2 s, and each node's background task
+deletes the claims whose lease it has seen unchanged five times. A transaction under 2 s never writes a lease. COMMIT deletes each claim, and fails if one is not its own,
+which is the whole argument for safety.
+
+## What is left
+
+A write does not wait for a claim, and a plain `FOR UPDATE` takes none. Either would put a read or a commit on the path of bookings that use no queue.
+Claims are each site's own, so a group's members do not see each other's. In the group's own fragment they would, for a round trip each, but changes of placement would have to fill that.
