@@ -21,11 +21,15 @@ impl Program {
     /// The rows that its answered calls have claimed, and that no ROLLBACK TO has given up.
     pub fn claimed_rows(&self) -> Taken {
         let mut rows = Taken::default();
-        if self.calls.iter().any(|call| call.taken.is_some()) {
+        if self.has_claims_from(0) {
             let calls = self.calls.iter().zip(self.calls_in_force()).filter(|(_, is_in_force)| *is_in_force);
             calls.filter_map(|(call, _)| call.taken.as_ref()).for_each(|taken| rows.merge(taken));
         }
         rows
+    }
+
+    pub(crate) fn has_claims_from(&self, first: usize) -> bool {
+        self.calls.iter().skip(first).any(|call| call.taken.is_some())
     }
 
     #[inline]

@@ -111,6 +111,9 @@ pub struct Call {
     /// The rows that it has taken with `SKIP LOCKED` or `NOWAIT`. From format 12 on.
     #[cbor(n(21), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
+    /// Set if it only read the catalog, as did all before it, and its transaction has since moved to a newer schema. It runs no more.
+    #[n(22)]
+    pub is_outdated: Option<()>,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -340,6 +343,9 @@ pub struct Answer {
     /// Whether its statement can write, and has written nothing. One that can only lock rows must have locked none.
     #[cbor(skip)]
     pub is_fruitless: bool,
+    /// See [`tidemark_sql::Description::is_lookup`].
+    #[cbor(skip)]
+    pub is_lookup: bool,
     #[cbor(skip)]
     pub can_change_rows: bool,
     #[cbor(skip)]
@@ -512,6 +518,7 @@ impl Call {
             cursor_tables: None,
             shown: None,
             taken: None,
+            is_outdated: None,
             nesting: None,
             supply: None,
             statement_of: None,
@@ -580,7 +587,10 @@ impl Answer {
     pub fn footprint(&self) -> usize {
         let columns = self.columns.iter().flatten().map(Column::footprint).sum::<usize>();
         let taken = self.taken.as_ref().map_or(0, |taken| taken.footprint());
-        columns + taken + footprint(&self.rows) + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
+        columns
+            + taken
+            + footprint(&self.rows)
+            + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
     }
 
     /// What it would take in a request id's record. Rows that are on disk are never encoded, so those count as more than any limit.

@@ -47,13 +47,10 @@ impl Run<'_> {
             Err(error) => return Ok(Report::failed(error)),
         };
         for (index, call) in program.calls.iter().enumerate().skip(from) {
-            roll_back_after(&program.calls[..index], access);
-            if index == from && call.nesting.is_none() {
-                access.begin_step(None);
+            self.begin_step(program, index, from, access);
+            if call.is_outdated.is_some() {
+                continue;
             }
-            // A snapshot keeps its writes from one run to the next, so those of a run that lacks values must be taken back.
-            let may_be_undone = call.nesting.is_some() || self.is_on_snapshot && call.seen.is_none();
-            access.begin_step((may_be_undone || program.stays_open.is_some()).then_some(index));
             draws.begin_statement(call.supply.as_deref());
             draws.claiming = program.claiming(call, self.is_on_snapshot);
             let mut context = context_of(program, index, access);
@@ -119,13 +116,31 @@ impl Run<'_> {
             access.undo_from(from);
             return Ok(Report::new(Vec::new(), End::NeedsValues(shortfalls)));
         }
+        let needs_leader = self.finish(program, from, written.has_rows, access)?;
+        Ok(Report { large_writes: written.large, needs_leader, ..Report::new(answers, End::Done) })
+    }
+
+    /// After its last call. Returns [`Report::needs_leader`].
+    #[inline]
+    fn finish(self, program: &Program, from: usize, has_rows: bool, access: &mut dyn Access) -> Result<bool, Stop> {
         roll_back_after(&program.calls, access);
-        if written.has_rows && program.commit && self.rights.may_administer() {
+        if has_rows && program.commit && self.rights.may_administer() {
             fence_change(access)?;
         }
-        let needs_leader =
-            notifications::are_pending(access) || program.calls[from..].iter().any(|call| call.taken.is_some());
-        Ok(Report { large_writes: written.large, needs_leader, ..Report::new(answers, End::Done) })
+        Ok(notifications::are_pending(access) || program.has_claims_from(from))
+    }
+
+    /// Says how far the writes of the call with this `index` can be undone, in a run that began with the one at `from`.
+    #[inline]
+    fn begin_step(self, program: &Program, index: usize, from: usize, access: &mut dyn Access) {
+        let call = &program.calls[index];
+        roll_back_after(&program.calls[..index], access);
+        if index == from && call.nesting.is_none() {
+            access.begin_step(None);
+        }
+        // A snapshot keeps its writes from one run to the next, so those of a run that lacks values must be taken back.
+        let may_be_undone = call.nesting.is_some() || self.is_on_snapshot && call.seen.is_none();
+        access.begin_step((may_be_undone || program.stays_open.is_some()).then_some(index));
     }
 
     /// What must hold before any of its calls.
@@ -246,6 +261,7 @@ impl Run<'_> {
             locks_rows,
             can_write,
             is_fruitless: can_write && description.can_write,
+            is_lookup: description.is_lookup,
             can_change_rows: description.can_change_rows,
             counters_seen,
             shown,

@@ -9,11 +9,11 @@
 mod accounts;
 mod activity;
 mod backend;
+mod claim_expiry;
 mod config;
 mod connection;
-mod claim_expiry;
-mod herald;
 mod counter_teller;
+mod herald;
 mod index_builder;
 mod ledger;
 mod listener;

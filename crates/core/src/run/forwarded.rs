@@ -1,14 +1,14 @@
 //! What is different for a run whose client is at one site, and whose writes are another's.
 //!
-//! At the owner, it may write only the rows that its sender may send writes for, and the record of its request id. That is
-//! checked here, below SQL, for each key.
+//! At the owner, it may write only the rows that its sender may send writes for, its claims and notifications, and the record of its request id.
+//! That is checked here, below SQL, for each key.
 //!
 //! At the client's site, a snapshot may **rehearse** it: that keeps the writes back as any block's, on top of this site's copy.
 //! It commits nothing, and the owner checks every answer. So it may use report copies.
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{ClusterView, Format, Fragment, Holding, LayoutId, Mode, SiteId, Stop};
+use tidemark_base::{ClusterView, Format, Fragment, Holding, LayoutId, Mode, SiteId, Stop, TableId};
 
 use super::{Run, Usage};
 
@@ -18,7 +18,9 @@ impl<'a> Run<'a> {
         let (plan, client) = (&self.view.context.plan, self.client_site());
         let is_granted =
             || plan.accepts_writes(fragment.owner, client) || plan.placement.writers(fragment.owner).contains(&client);
-        fragment.table.layout == LayoutId::REQUESTS || fragment.is_users() && is_granted()
+        // These go with the rows of whichever owner it has been sent here for.
+        let is_companion = [TableId::CLAIMS, TableId::NOTIFICATIONS].contains(&fragment.table);
+        is_companion || fragment.table.layout == LayoutId::REQUESTS || fragment.is_users() && is_granted()
     }
 
     pub(super) fn destination_of(&self, fragment: Fragment) -> Option<SiteId> {

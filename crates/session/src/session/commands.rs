@@ -104,8 +104,8 @@ impl<H: Host> Session<H> {
                 return Ok(Box::pin(self.execute_named(name, arguments, protocol)).await?);
             }
             Command::Lock(tables) => Box::pin(self.lock(tables)).await.map(|()| "LOCK TABLE")?,
-            Command::Listen(channel) => self.change_listening(Change::Listen(channel.clone())).map(|()| "LISTEN")?,
-            Command::Unlisten(channel) => self.change_listening(Change::Unlisten(channel.clone())).map(|()| "UNLISTEN")?,
+            Command::Listen(channel) => self.change_listening(Change::Listen(channel.clone()))?,
+            Command::Unlisten(channel) => self.change_listening(Change::Unlisten(channel.clone()))?,
             Command::Deallocate(name) => self.deallocate(name.as_deref())?,
         };
         reply::command_complete(&mut self.replies.output, tag);

@@ -39,7 +39,7 @@ pub enum Change {
 }
 
 /// Reads the notifications at or after a position.
-struct Reading<T>(Option<Position>, Box<dyn Fn(&mut dyn Access) -> Result<T, Error> + Send>);
+struct Reading<Read>(Option<Position>, Read);
 
 impl Listening {
     #[inline]
@@ -61,7 +61,7 @@ impl Listening {
     }
 }
 
-impl<T: Send + 'static> Job for Reading<T> {
+impl<T: Send + 'static, Read: Fn(&mut dyn Access) -> Result<T, Error> + Send + 'static> Job for Reading<Read> {
     type Output = Result<T>;
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Result<T>> {
@@ -72,8 +72,10 @@ impl<T: Send + 'static> Job for Reading<T> {
 }
 
 impl<H: Host> Session<H> {
-    pub(super) fn change_listening(&mut self, change: Change) -> Result<()> {
-        if matches!(change, Change::Listen(_)) {
+    /// Returns the command's tag.
+    pub(super) fn change_listening(&mut self, change: Change) -> Result<&'static str> {
+        let is_listen = matches!(change, Change::Listen(_));
+        if is_listen {
             if self.host().view().is_some_and(|view| view.format() < tidemark_base::Format::TWELVE) {
                 let hint = "Run `tidemark upgrade` once every node has this release.";
                 return Err(SqlError::unsupported("LISTEN before format 12", hint));
@@ -85,15 +87,16 @@ impl<H: Host> Session<H> {
         }
         self.block.reserve(CHANGE_BYTES)?;
         self.listening.changes.push(change);
-        Ok(())
+        Ok(if is_listen { "LISTEN" } else { "UNLISTEN" })
     }
 
     /// Before a COMMIT, so that a new listener hears its own transaction, and none that was acknowledged earlier.
     pub(super) async fn prepare_to_listen(&mut self) -> Result<()> {
         if self.listening.changes.iter().any(|change| matches!(change, Change::Listen(_))) {
             let (began, timeout) = (self.host().now(), self.settings.statement_timeout);
-            let reading = Reading(Some(self.runner.ask_for_present(timeout).await?), Box::new(last_number));
-            self.listening.start = self.runner.run_job(reading, TimeLimit { began, timeout }).await?.1?.ok_or_else(missed)?;
+            let reading = Reading(Some(self.runner.ask_for_present(timeout).await?), last_number);
+            self.listening.start =
+                self.runner.run_job(reading, TimeLimit { began, timeout }).await?.1?.ok_or_else(missed)?;
         }
         Ok(())
     }
@@ -103,13 +106,15 @@ impl<H: Host> Session<H> {
         let mut has_more = self.block.status == BlockStatus::None && self.block.transaction.is_none();
         while has_more {
             let (after, limit) = (self.listening.heard, TimeLimit { began: self.host().now(), timeout: None });
-            let reading = Reading(None, Box::new(move |access| hear(after, access)));
+            let reading = Reading(None, move |access: &mut dyn Access| hear(after, access));
             let read = self.runner.run_job(reading, limit).await.and_then(|(_, heard)| heard);
             let heard = match read {
                 Ok(heard) => heard.ok_or_else(missed)?,
                 // It was meant for no statement.
                 Err(error) if error == crate::errors::cancelled() => return Ok(()),
-                Err(error) => return Err(missed().with_detail(format!("Reading them failed: {}.", error.message)).into()),
+                Err(error) => {
+                    return Err(missed().with_detail(format!("Reading them failed: {}.", error.message)).into());
+                }
             };
             for (number, notification) in &heard.notifications {
                 if self.listening.channels.get(&notification.channel).is_some_and(|after| after < number) {

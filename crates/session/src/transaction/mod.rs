@@ -465,7 +465,9 @@ impl Transaction {
     fn note_answered(&mut self, answers: &mut [Answer]) {
         assert_eq!(answers.len(), self.unanswered().len(), "a run that is done has answered every call");
         let interactive = self.interactive.as_mut().expect("answers before the end come from a snapshot");
-        for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
+        for ((index, call), answer) in self.program.calls.iter_mut().enumerate().skip(self.answered).zip(answers) {
+            let is_lookup = || answer.is_lookup || answer.notes.reads.is_empty() && call.statement.is_ping();
+            interactive.lookups += usize::from(interactive.lookups == index && is_lookup());
             interactive.note_answered(answer);
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
             (call.guesses, call.shown) = (answer.guesses.take(), answer.shown.take());
@@ -645,5 +647,8 @@ impl Transaction {
 
 /// Whether a block's `call` has an answer that a repeat without BEGIN may be given. An id knows nothing of a block's look-ups or locks.
 fn is_same_without_begin(call: &Call) -> bool {
-    !call.is_lookup && call.nesting.is_none() && call.taken.is_none() && call.supply.as_ref().is_none_or(|supply| supply.locks.is_empty())
+    !call.is_lookup
+        && call.nesting.is_none()
+        && call.taken.is_none()
+        && call.supply.as_ref().is_none_or(|supply| supply.locks.is_empty())
 }

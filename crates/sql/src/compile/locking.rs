@@ -42,7 +42,9 @@ impl Keys {
     /// For the `locked` tables of the relation with this `name`. As in PostgreSQL, the strongest of its clauses counts.
     pub fn note_claimed(&mut self, locking: &Locking, name: &String, locked: &[(Slot, TableId)]) {
         let clauses = locking.clauses.iter().filter(|(tables, ..)| tables.is_empty() || tables.contains(name));
-        if let Some((strength, if_claimed)) = clauses.clone().map(|it| it.1).max().zip(clauses.flat_map(|it| it.2).max()) {
+        if let Some((strength, if_claimed)) =
+            clauses.clone().map(|it| it.1).max().zip(clauses.flat_map(|it| it.2).max())
+        {
             let shared = locked.iter().filter(|(_, table)| !table.is_temporary());
             self.claimed.extend(shared.map(|&(row, _)| (row, strength, if_claimed)));
         }
@@ -63,12 +65,20 @@ impl Compiler<'_> {
     }
 
     /// Adds their keys to `outputs`.
-    pub fn claims(&mut self, claimed: Vec<Claimed>, relations: &[Relation], outputs: &mut Vec<Expr>) -> Result<Vec<Claim>> {
+    pub fn claims(
+        &mut self,
+        claimed: Vec<Claimed>,
+        relations: &[Relation],
+        outputs: &mut Vec<Expr>,
+    ) -> Result<Vec<Claim>> {
         let (keys, mut claims) = (if claimed.is_empty() { vec![] } else { self.keys_in(relations) }, Vec::new());
         for (row, strength, if_claimed) in claimed {
             let key = keys.iter().find(|key| key.row == row).ok_or_else(|| {
                 let what = "SKIP LOCKED or NOWAIT on a view or a subquery whose rows are not simply its tables'";
-                unsupported(what, "Put the clause in the query that names the table, or write FOR UPDATE OF the others.")
+                unsupported(
+                    what,
+                    "Put the clause in the query that names the table, or write FOR UPDATE OF the others.",
+                )
             })?;
             let first_output = outputs.len();
             claims.push(Claim { table: self.output_key(key, outputs).table, first_output, strength, if_claimed });

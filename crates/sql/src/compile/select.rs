@@ -129,9 +129,8 @@ impl Compiler<'_> {
         if outside.takes_keys && !groups && !written.distinct && distinct_on.is_empty() && expansion.is_none() {
             self.pass_keys_up(&relations, &mut outputs.exprs);
         }
-        let claims = self.claims(claimed, &relations, &mut outputs.exprs)?;
         let mut select = Select {
-            claims,
+            claims: self.claims(claimed, &relations, &mut outputs.exprs)?,
             grouping: groups.then_some(Grouping {
                 keys,
                 grouping_sets,

@@ -78,10 +78,10 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
                 drop_constraint(table.clone(), constraint, statement, catalog)?;
                 dependents::settle(&table, None, &views, *cascade, catalog, statement.notices)?;
             }
+            Alteration::Adopt(written) => super::adoption::adopt(name, written, statement, catalog)?,
             Alteration::ValidateConstraint(constraint) => validate(&table, constraint, statement, catalog)?,
             Alteration::SetDeferral(constraint, deferral) => {
-                let mut table = table;
-                let missing = missing_constraint(&table, constraint);
+                let (missing, mut table) = (missing_constraint(&table, constraint), table);
                 table.foreign_keys.iter_mut().find(|key| key.name == *constraint).ok_or(missing)?.rules.deferral =
                     *deferral;
                 catalog.put_table(table)?;
@@ -164,6 +164,7 @@ fn pass_of(alteration: &Alteration) -> u8 {
         },
         Alteration::AddColumn { .. } => 2,
         Alteration::AddConstraints { constraints, .. } if constraints.foreign_keys.is_empty() => 3,
+        Alteration::Adopt(_) => 3,
         _ => 4,
     }
 }

@@ -3,6 +3,7 @@
 //! The keys that a change writes are fenced at every site, so each later transaction that looks them up has the change. But a
 //! statement sees only the rows that its site holds. For what must hold of other sites' rows, it asks for a [`Validation`].
 
+mod adoption;
 mod alter;
 mod column;
 mod comment;

@@ -180,7 +180,7 @@ fn index(mut table: Table, old: &str, new: &str, catalog: &mut Catalog) -> Resul
     Ok(catalog.put_table(table)?)
 }
 
-fn duplicate_constraint(table: &Table, name: &str) -> SqlError {
+pub fn duplicate_constraint(table: &Table, name: &str) -> SqlError {
     fail(sqlstate::DUPLICATE_OBJECT, format!("constraint \"{name}\" for relation \"{}\" already exists", table.name))
 }
 

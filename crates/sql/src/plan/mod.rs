@@ -26,9 +26,9 @@ pub use derived::{CreateFrom, Refresh};
 pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind, Use};
 pub use formulas::Formulas;
 pub use query::{
-    AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, GroupingSets, Hashing,
-    Input, Kept, LateOutputs, Claim, Locks, Needs, NumberUse, Probe, Recursion, Scan, Select, SetCall, SortKey, Source,
-    Stored,
+    AggregateCall, Bound, Branch, Choice, Claim, Combination, Expansion, FullJoin, Generator, Grouping, GroupingSets,
+    Hashing, Input, Kept, LateOutputs, Locks, Needs, NumberUse, Probe, Recursion, Scan, Select, SetCall, SortKey,
+    Source, Stored,
 };
 pub use reach::{Hiding, KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};

@@ -28,7 +28,11 @@ impl<'run> Machine<'run> {
     }
 
     /// `output` gives the row's outputs by their places.
-    pub fn skips(&mut self, select: &Select, mut output: impl FnMut(&mut Self, usize) -> Result<Value>) -> Result<bool> {
+    pub fn skips(
+        &mut self,
+        select: &Select,
+        mut output: impl FnMut(&mut Self, usize) -> Result<Value>,
+    ) -> Result<bool> {
         for claim in select.claims.iter().filter(|claim| claim.if_claimed == IfClaimed::Skip) {
             let key = self.claimed_key(claim, &mut output)?;
             if !self.is_free(claim, &key)? {
@@ -48,7 +52,8 @@ impl<'run> Machine<'run> {
                 return Ok(());
             }
             let (fragment, site) = (Fragment::of(&key), self.access.writing_site());
-            if !self.access.placement().writers(fragment.owner).contains(&site) {
+            let is_allowed = self.access.client_site() == site || self.access.destination(fragment).is_some();
+            if !is_allowed || !self.access.placement().writers(fragment.owner).contains(&site) {
                 return Err(Stop::NotOwned(fragment).into());
             }
             if claim.if_claimed == IfClaimed::Fail && !self.is_free(claim, &key)? {
@@ -80,7 +85,11 @@ impl<'run> Machine<'run> {
         Ok(draws.claiming.is_free(key, claim.strength, self.access)?.unwrap_or(true))
     }
 
-    fn claimed_key(&mut self, claim: &Claim, mut output: impl FnMut(&mut Self, usize) -> Result<Value>) -> Result<Vec<u8>> {
+    fn claimed_key(
+        &mut self,
+        claim: &Claim,
+        mut output: impl FnMut(&mut Self, usize) -> Result<Value>,
+    ) -> Result<Vec<u8>> {
         let (mut stored, mut key) = (vec![Value::Null; claim.table.columns.len()], Vec::new());
         for (at, &column) in (claim.first_output..).zip(&claim.table.key) {
             stored[column] = output(self, at)?;

@@ -45,15 +45,9 @@ impl<'run> Machine<'run> {
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
             Operation::Lock(call) => return self.lock(call.with_key((number(0).unwrap_or_default(), number(1)))),
             Operation::LockTable(call) => {
-                if self.lock(call.with_key((values[0].as_int().unwrap_or_default(), None)))? == Value::Bool(false) {
-                    let message = format!("could not obtain lock on relation \"{}\"", text(1));
-                    return Err(fail(sqlstate::LOCK_NOT_AVAILABLE, message).into());
-                }
-                return Ok(true.into());
+                return self.lock_table(call.with_key((number(0).unwrap_or_default(), None)), text(1));
             }
-            Operation::Notify { is_statement } => {
-                return self.notify(text(0), text(1)).map(|void| if is_statement { true.into() } else { void });
-            }
+            Operation::Notify { is_statement } => return self.notify(text(0), text(1), is_statement),
             Operation::Signal { terminates } => return self.signal(values[0].as_int().unwrap_or_default(), terminates),
             Operation::BlockingProcesses => return self.blocking_processes(values[0].as_int().unwrap_or_default()),
             Operation::ResetStatistics => return self.reset_statistics(),
@@ -110,7 +104,15 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn notify(&mut self, channel: &str, payload: &str) -> Result<Value> {
+    fn lock_table(&mut self, call: LockCall, name: &str) -> Result<Value> {
+        if self.lock(call)? == Value::Bool(false) {
+            let message = format!("could not obtain lock on relation \"{name}\"");
+            return Err(fail(sqlstate::LOCK_NOT_AVAILABLE, message).into());
+        }
+        Ok(true.into())
+    }
+
+    fn notify(&mut self, channel: &str, payload: &str, is_statement: bool) -> Result<Value> {
         // It makes a commit at the leader, where a reader has no business.
         if self.level == Group::Reader {
             return Err(Group::Writer.denied().into());
@@ -124,7 +126,7 @@ impl<'run> Machine<'run> {
         crate::notifications::add(channel, payload, self.access)?;
         let pending = self.access.scratch().memory();
         self.access.hold(self.memory.get() + pending)?;
-        Ok(Value::VOID)
+        Ok(if is_statement { true.into() } else { Value::VOID })
     }
 
     /// The one row of `SELECT * FROM sequence`, which shows this site's counter, except to `pg_dump`.

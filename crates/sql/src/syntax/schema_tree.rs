@@ -172,6 +172,7 @@ pub struct ForeignKeyDefinition {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Alteration {
+    Adopt(Adoption),
     AddColumn {
         column: Box<ColumnDefinition>,
         if_not_exists: bool,
@@ -339,6 +340,14 @@ pub enum IndexKind {
     /// It is kept up and built like a unique one, but nothing else sees it: a [`crate::Validation`].
     #[n(3)]
     Validating,
+}
+
+/// `ADD [CONSTRAINT name] {PRIMARY KEY | UNIQUE} USING INDEX index`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Adoption {
+    pub name: Option<String>,
+    pub index: String,
+    pub is_primary: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

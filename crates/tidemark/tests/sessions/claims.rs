@@ -17,7 +17,8 @@ const JOBS: &str = "
         RETURN job;
     END $$;";
 const NEXT: &str = "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-const UNCLAIMED: &str = "SELECT string_agg(id::text, '') FROM (SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED) s";
+const UNCLAIMED: &str =
+    "SELECT string_agg(id::text, '') FROM (SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED) s";
 
 fn start_with<const COUNT: usize>(file: &str, nodes: [&str; COUNT]) -> (Cluster, [Wire; COUNT]) {
     let cluster = Cluster::start(file, JOBS);
@@ -119,7 +120,7 @@ fn a_paused_claimant_loses_its_row_and_cannot_commit_while_an_idle_one_keeps_its
     assert!(replies.contains("[2345]"), "{replies}");
     assert_eq!(other.value(&format!("BEGIN; {NEXT}")), "2");
     cluster.run("fault resume A-1");
-    eventually(|| cluster.try_sql("A-1", "DELETE FROM done"), Result::is_ok);
+    eventually(|| cluster.try_sql("A-1", "DELETE FROM done"), Result::is_ok).unwrap();
     paused.check("INSERT INTO done (job) VALUES (2); COMMIT", "INSERT 0 1; !40001; idle");
     for wire in [&mut idle, &mut other] {
         wire.check("COMMIT", "COMMIT; idle");
@@ -160,7 +161,11 @@ fn workers_on_every_node_do_each_job_once_through_a_killed_leader() {
     });
     assert_eq!(BTreeSet::from_iter(&committed).len(), committed.len());
     let survivor = if leader == "A-1" { "A-2" } else { "A-1" };
-    cluster.await_rows(survivor, "SELECT count(*) || ' ' || count(DISTINCT job) FROM done", &format!("{COUNT} {COUNT}"));
+    cluster.await_rows(
+        survivor,
+        "SELECT count(*) || ' ' || count(DISTINCT job) FROM done",
+        &format!("{COUNT} {COUNT}"),
+    );
 }
 
 #[test]

@@ -35,7 +35,9 @@ fn a_transaction_notifies_when_it_commits_and_once_for_each_payload() {
 fn listening_changes_at_commit_and_a_block_hears_nothing_before_its_end() {
     let (_cluster, mut listener, mut wire) = start();
     listener.check("BEGIN; LISTEN undone; ROLLBACK", "BEGIN; LISTEN; ROLLBACK; idle");
-    listener.query("BEGIN; LISTEN a; SAVEPOINT s; LISTEN undone; UNLISTEN *; ROLLBACK TO s; LISTEN b; COMMIT").replies();
+    listener
+        .query("BEGIN; LISTEN a; SAVEPOINT s; LISTEN undone; UNLISTEN *; ROLLBACK TO s; LISTEN b; COMMIT")
+        .replies();
     listener.check("BEGIN; UNLISTEN b; LISTEN late", "BEGIN; UNLISTEN; LISTEN; open");
     wire.query("NOTIFY undone; NOTIFY late; NOTIFY a; NOTIFY b").replies();
     listener.check("SELECT 1", "<?column?>; [1]; SELECT 1; open");
@@ -69,7 +71,10 @@ fn every_node_hears_each_commit_in_order_through_a_killed_leader_and_can_read_it
             scope.spawn(move || {
                 for number in 1..=200 {
                     assert_eq!(hear(&mut listener, 1), format!("a:{number}"));
-                    assert_eq!(reader.value(&format!("SELECT count(*) FROM log WHERE n <= {number}")), number.to_string());
+                    assert_eq!(
+                        reader.value(&format!("SELECT count(*) FROM log WHERE n <= {number}")),
+                        number.to_string()
+                    );
                 }
             });
         }

@@ -3,11 +3,11 @@
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, AlterTableType, DropBehavior, ObjectType};
 
-use super::names::{table_name, type_name};
-use super::table::deferral;
+use super::names::{given, table_name, type_name};
+use super::table::{DEFERRABLE_HINT, deferral};
 use super::{Lowering, each, inner, refuse, refused, required};
 use crate::error::{Checked, unsupported};
-use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, CreateTable, Schema};
+use crate::syntax::schema_tree::{Adoption, Alteration, ColumnChange, Constraints, CreateTable, Schema};
 use crate::syntax::tree::Name;
 
 pub const ALTER_HINT: &str = "ALTER TABLE can add, drop, rename and change columns and constraints.";
@@ -41,6 +41,11 @@ impl Lowering<'_> {
                 return Ok(Alteration::AddColumn { column, if_not_exists: if_exists, constraints });
             }
             (AlterTableType::AtDropColumn, _) => return Ok(Alteration::DropColumn { name, if_exists, cascade }),
+            (AlterTableType::AtAddConstraint, Some(NodeEnum::Constraint(it))) if !it.indexname.is_empty() => {
+                refuse(&[(it.deferrable || it.initdeferred, "DEFERRABLE")], DEFERRABLE_HINT)?;
+                let (index, is_primary) = (it.indexname.clone(), it.contype() == pg::ConstrType::ConstrPrimary);
+                return Ok(Alteration::Adopt(Adoption { name: given(&it.conname), index, is_primary }));
+            }
             (AlterTableType::AtAddConstraint, Some(NodeEnum::Constraint(constraint))) => {
                 let (mut constraints, is_valid) = (Constraints::default(), !constraint.skip_validation);
                 self.constraint(constraint, None, &mut constraints)?;

@@ -7,7 +7,7 @@ use super::names::{identifiers, name};
 use super::{Lowering, each, inner, items, objects, refuse, refused, required, role};
 use crate::error::{Checked, unsupported};
 use crate::syntax::schema_tree::Schema;
-use crate::syntax::tree::{Expr, NOTIFY, Data, Statement};
+use crate::syntax::tree::{Data, Expr, NOTIFY, Statement};
 
 impl Lowering<'_> {
     pub fn statement(self, written: &NodeEnum) -> Checked<Statement> {

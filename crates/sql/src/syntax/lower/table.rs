@@ -17,7 +17,7 @@ pub const COLUMNS_MAX: usize = 1600;
 const VERSION_BASE_MAX: u64 = 1 << 62;
 const CONSTRAINTS_HINT: &str =
     "A table may have PRIMARY KEY, UNIQUE, FOREIGN KEY, NOT NULL, DEFAULT, CHECK and identity columns.";
-const DEFERRABLE_HINT: &str = "Only a foreign key can be deferred.";
+pub const DEFERRABLE_HINT: &str = "Only a foreign key can be deferred.";
 
 impl Lowering<'_> {
     pub fn create_table(self, written: &pg::CreateStmt) -> Checked<CreateTable> {
