@@ -244,6 +244,23 @@ pub trait Access: ClusterView {
     /// the same read. `None` if that cannot be told, because even later changes are gone.
     fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop>;
 
+    /// As [`Self::changes`], for a snapshot that follows a feed by position: those from `position` on, as far as they also follow
+    /// `after_seq`. That is zero if it is not known. At a site that has had a slot, the table may even have been dropped.
+    /// With a `limit` of zero it only makes the read.
+    fn changes_from(
+        &mut self,
+        _: Fragment,
+        (_after_seq, _position): (u64, Position),
+        _limit: usize,
+    ) -> Result<Changes, Stop> {
+        unreachable!("only a run itself follows feeds by position")
+    }
+
+    /// As [`Self::last_change`], but up to an earlier position.
+    fn last_change_through(&mut self, _: Fragment, _: Position) -> Result<Option<(u64, Position)>, Stop> {
+        unreachable!("only a run itself follows feeds by position")
+    }
+
     /// A bound on the stored versions that `fragment` has had, where the `length` of its feed is from [`Self::last_change`].
     fn version_bound(&mut self, _fragment: Fragment, length: u64) -> u64 {
         length

@@ -223,6 +223,10 @@ pub struct Settings {
     #[n(21)]
     #[serde(skip)]
     pub accepts_writes: Option<crate::AcceptedWrites>,
+    /// Its keys are read and written apart, since the last release would refuse a file that names them.
+    #[n(24)]
+    #[serde(skip)]
+    pub feeds: Option<crate::FeedSettings>,
 }
 
 fn none_if_empty<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<BTreeSet<String>>, D::Error> {
@@ -250,6 +254,7 @@ impl Default for Settings {
             outages: OutagePolicy::default(),
             backup: None,
             accepts_writes: None,
+            feeds: None,
         }
     }
 }

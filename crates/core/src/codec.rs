@@ -82,6 +82,7 @@ mod tests {
                 feed_age_max: seconds(60),
                 feed_bytes_max: 101,
                 request_age_max: seconds(90),
+                slot_bytes_max: None,
             }),
         ]
     }

@@ -58,8 +58,9 @@ pub use run::Budget;
 #[cfg(debug_assertions)]
 pub use run::audit::audit_reused_runs;
 pub use status::{
-    ChangeStatus, ClockOffset, CopyStatus, DetourStatus, FenceStatus, ForwardingStatus, LaneStatus, LateTable,
-    LeaderStatus, OutageStatus, PlacementStatus, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
+    ChangeStatus, ClockOffset, CopyStatus, DetourStatus, FeedStatus, FenceStatus, ForwardingStatus, LaneStatus,
+    LateTable, LeaderStatus, OutageStatus, PlacementStatus, Pulse, SlotStatus, Status, StorageStatus, StreamStatus,
+    TideStatus,
 };
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{

@@ -199,6 +199,9 @@ pub enum Input {
     /// Likewise, deletes these rows of notifications.
     #[n(15)]
     Sweep(#[cbor(n(0), with = "adapter")] Vec<Bytes>),
+    /// Writes a replication slot, instead of a statement. Only the node itself makes such a call, from format 12 on.
+    #[n(20)]
+    Slot(#[n(0)] Box<tidemark_sql::replication::SlotWrite>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -554,6 +557,7 @@ impl Call {
                 | Input::Sweep(_)
                 | Input::Findings(_)
                 | Input::Claim(_)
+                | Input::Slot(_)
                 | Input::Advance(_)
                 | Input::Compilation
                 | Input::FailedCompilation => 0,

@@ -331,6 +331,7 @@ impl Run<'_> {
             Input::Counters => tidemark_sql::tell_counters(access).map(|()| empty_answer()),
             Input::RowClaims(upkeep) => upkeep.apply(access).map(|()| empty_answer()),
             Input::Sweep(keys) => notifications::sweep(keys, access).map(|()| empty_answer()),
+            Input::Slot(write) => write.make(access).map(|()| empty_answer()),
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }

@@ -78,7 +78,7 @@ pub(crate) fn write(out: &mut Formatter<'_>, settings: &BackupSettings) -> fmt::
     Ok(())
 }
 
-fn read_time(text: &str) -> Option<Duration> {
+pub(crate) fn read_time(text: &str) -> Option<Duration> {
     let (number, unit) = text.split_at(text.find(|it: char| !it.is_ascii_digit())?);
     let (_, size) = UNITS.into_iter().find(|&(name, _)| name == unit.trim())?;
     number.parse::<u64>().ok()?.checked_mul(size).filter(|it| TIMES.contains(it)).map(Duration::from_millis)

@@ -13,6 +13,7 @@ mod backup;
 mod cluster;
 mod difference;
 mod explanation;
+mod feeds;
 mod fewest;
 mod graph;
 mod parse;

@@ -423,9 +423,13 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
     match key {
         "plan" => cluster.goal = value.clone().try_into().map_err(wrong)?,
         "order" => cluster.order = Some(read_order(value.clone().try_into().map_err(wrong)?, cluster)?),
+        _ if crate::feeds::KEYS.contains(&key) => {
+            crate::feeds::read(key, value, cluster.settings.feeds.get_or_insert_default())?
+        }
         _ if protocol.contains_key(key) => {
             protocol.insert(key.into(), value.clone());
-            cluster.settings = protocol.try_into().map_err(wrong)?;
+            cluster.settings =
+                tidemark_base::Settings { feeds: cluster.settings.feeds, ..protocol.try_into().map_err(wrong)? };
             let has_copies =
                 |table: &&String| cluster.copies.contains_key(*table) || cluster.report_copies.contains_key(*table);
             let (awaited, stale) = (&cluster.settings.await_holders, cluster.settings.allow_stale.clone());
@@ -451,7 +455,13 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
             }
         }
         _ => {
-            let known = protocol.keys().map(String::as_str).chain(["order", "plan"]).collect::<Vec<_>>().join(", ");
+            let known = protocol
+                .keys()
+                .map(String::as_str)
+                .chain(crate::feeds::KEYS)
+                .chain(["order", "plan"])
+                .collect::<Vec<_>>()
+                .join(", ");
             return Err(format!("there is no setting `{key}`; the settings are {known}"));
         }
     }

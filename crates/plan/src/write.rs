@@ -50,6 +50,7 @@ impl fmt::Display for AsToml<'_> {
         if let Some(order) = &cluster.order {
             writeln!(out, "order = {}", Value::from(order.clone()))?;
         }
+        cluster.settings.feeds.iter().try_for_each(|it| crate::feeds::write(out, it))?;
         let mut settings = toml::Table::try_from(&cluster.settings).expect("settings are a table");
         // The last release would refuse a file that names it.
         settings.retain(|key, _| key != "allow_stale" || cluster.settings.allow_stale.is_some());

@@ -37,6 +37,8 @@ pub struct Settings {
     has_own_max_lag: bool,
     inherited_scope: tidemark_base::Scope,
     pub may_hold_writes: bool,
+    /// Whether the client has asked for a replication connection.
+    pub is_replication: bool,
     pub awaits_standby: bool,
     pub statement_timeout: Option<Duration>,
     /// The role's limit, to which a longer `statement_timeout`, or none, is cut.
@@ -119,7 +121,17 @@ impl Settings {
             settings.others.insert(PREFER_LEADER.into(), show_bool(true));
         }
         let options = parameters.get("options").map_or(Ok(Vec::new()), |options| parse_options(options))?;
-        let direct = parameters.iter().filter(|(name, _)| !matches!(name.as_str(), "user" | "database" | "options"));
+        let direct = parameters
+            .iter()
+            .filter(|(name, _)| !matches!(name.as_str(), "user" | "database" | "options" | "replication"));
+        match parameters.get("replication").map(String::as_str) {
+            // Its queries are for the first copy, which must have the rows whose changes are sent.
+            Some("database") => settings.set(SCOPE, "held").map(|()| settings.is_replication = true)?,
+            Some(other) if parse_bool("replication", other)? => {
+                return Err(SqlError::unsupported("physical replication", "Connect with replication=database."));
+            }
+            _ => {}
+        }
         for (name, value) in options.iter().filter(|(name, _)| !name.eq_ignore_ascii_case(PREFER_LEADER)) {
             settings.set(&name.to_ascii_lowercase(), value)?;
         }

@@ -215,6 +215,12 @@ pub enum Tag {
     AlterProcedure,
     #[n(122)]
     DropProcedure,
+    #[n(140)]
+    CreatePublication,
+    #[n(141)]
+    AlterPublication,
+    #[n(142)]
+    DropPublication,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -312,6 +318,9 @@ impl fmt::Display for Tag {
             Self::DropSchema => formatter.write_str("DROP SCHEMA"),
             Self::TruncateTable => formatter.write_str("TRUNCATE TABLE"),
             Self::Grant => formatter.write_str("GRANT"),
+            Self::CreatePublication => formatter.write_str("CREATE PUBLICATION"),
+            Self::AlterPublication => formatter.write_str("ALTER PUBLICATION"),
+            Self::DropPublication => formatter.write_str("DROP PUBLICATION"),
             Self::CreateTrigger => formatter.write_str("CREATE TRIGGER"),
             Self::AlterTrigger => formatter.write_str("ALTER TRIGGER"),
             Self::DropTrigger => formatter.write_str("DROP TRIGGER"),

@@ -36,6 +36,8 @@ pub enum Command {
         local: bool,
     },
     SetTransaction(Modes),
+    /// `SET TRANSACTION SNAPSHOT`
+    SetSnapshot(String),
     SetSessionCharacteristics(Modes),
     /// No name means `ALL`.
     Reset(Option<String>),

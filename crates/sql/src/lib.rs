@@ -37,6 +37,7 @@ mod naming;
 pub mod notifications;
 pub mod outline;
 mod plan;
+pub mod replication;
 mod role;
 mod run;
 mod sampling;

@@ -158,6 +158,7 @@ pub const KNOWN: &[Known] = &[
     // SQL_ASCII asks for no conversion, and is what psql sends in the C locale.
     reported("client_encoding", Kind::OneOf(&["UTF8", "UTF-8", "unicode", "SQL_ASCII"])),
     quiet("client_min_messages", Kind::Free("notice")),
+    quiet("data_directory_mode", Kind::Constant("0700")),
     reported("DateStyle", Kind::OneOf(&["ISO, MDY", "ISO", "MDY", "US"])),
     quiet("default_table_access_method", Kind::OneOf(&["heap"])),
     quiet("default_tablespace", Kind::OneOf(&["", "pg_default"])),
@@ -245,6 +246,8 @@ pub const KNOWN: &[Known] = &[
     quiet("transaction_read_only", Kind::Session),
     quiet("transaction_timeout", Kind::OneOf(&["0"])),
     quiet("transform_null_equals", OFF),
+    quiet("wal_level", Kind::Constant("logical")),
+    quiet("wal_segment_size", Kind::Constant("16MB")),
     quiet("work_mem", Kind::Free("4MB")),
     quiet("xmloption", Kind::Free("content")),
 ];

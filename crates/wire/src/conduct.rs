@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{BackupSettings, FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
+use tidemark_base::{BackupSettings, FeedSettings, FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 
 /// But for the first, the fields are those of [`Settings`].
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -27,6 +27,8 @@ pub struct Conduct {
     backup: Option<BackupSettings>,
     #[n(8)]
     allow_stale: Option<BTreeSet<String>>,
+    #[n(9)]
+    feeds: Option<FeedSettings>,
 }
 
 impl Conduct {
@@ -40,6 +42,7 @@ impl Conduct {
             allow_stale,
             outages,
             backup,
+            feeds,
             // Each node applies these to its own callers.
             admin_sites: _,
             accepts_writes: _,
@@ -49,7 +52,7 @@ impl Conduct {
             log_min_duration_statement: _,
         } = plan.settings.clone();
         let placement = plan.placement.spec().number;
-        Self { placement, leave_behind, fences, lanes, await_holders, late_tables, allow_stale, outages, backup }
+        Self { placement, leave_behind, fences, lanes, await_holders, late_tables, allow_stale, outages, backup, feeds }
     }
 
     pub fn in_place_of(&self, others: &Settings) -> Settings {
@@ -63,6 +66,7 @@ impl Conduct {
             allow_stale,
             outages,
             backup,
+            feeds,
         } = self.clone();
         Settings {
             leave_behind,
@@ -73,6 +77,7 @@ impl Conduct {
             allow_stale,
             outages,
             backup,
+            feeds,
             ..others.clone()
         }
     }

@@ -249,6 +249,9 @@ pub struct GarbageCollection {
     pub feed_bytes_max: u64,
     #[n(6)]
     pub request_age_max: Duration,
+    /// The most that the feeds may come to while slots want them. Without it, slots hold nothing.
+    #[n(7)]
+    pub slot_bytes_max: Option<u64>,
 }
 
 /// A copy that was found to differ from its writer's. It may be the last good one, and the writer's later updates or a

@@ -385,6 +385,7 @@ impl Node {
             requests_open: self.gateway.open_count(),
             forwarding: self.forwarding_status(),
             stream_bytes: self.replica.state.outbox.bytes(),
+            feeds: self.replica.state.feed.status(self.time.at(now), &self.context),
             updates_staged: self.replica.state.stages.count(),
             uninstalled_bytes: self.replica.state.installs.backlog_bytes(),
             storage: self.storage_status(),

@@ -336,6 +336,14 @@ impl Access for Run<'_> {
         self.read_changes(fragment, after_seq, limit)
     }
 
+    fn changes_from(&mut self, fragment: Fragment, from: (u64, Position), limit: usize) -> Result<Changes, Stop> {
+        self.read_changes_from(fragment, from, limit)
+    }
+
+    fn last_change_through(&mut self, fragment: Fragment, last: Position) -> Result<Option<(u64, Position)>, Stop> {
+        self.find_last_change_through(fragment, last)
+    }
+
     fn version_bound(&mut self, fragment: Fragment, length: u64) -> u64 {
         self.bound_versions(fragment, length)
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Access, Changes, Fragment, Keys, Position, Stop};
+use tidemark_base::{Access, Changes, Fragment, Keys, Page, Position, Stop};
 
 use super::{Discipline, GET_UNITS, Memo, OpenFeed, Run, units_to_read};
 use crate::rules::Read;
@@ -42,6 +42,37 @@ impl Run<'_> {
             self.newest_seen = self.newest_seen.max(position);
         }
         Ok(self.feed.insert(feed).end)
+    }
+
+    pub(super) fn read_changes_from(
+        &mut self,
+        fragment: Fragment,
+        (after_seq, position): (u64, Position),
+        limit: usize,
+    ) -> Result<Changes, Stop> {
+        let feed = self.open_feed(fragment)?;
+        if limit == 0 {
+            return Ok(Changes::Found(Page { rows: Vec::new(), is_full: false }));
+        }
+        let changes = self.ask_feed(&feed, |store, all, charge| {
+            read_feed(store, &FeedRequest { after_seq, after_position: Some(position), limit, ..all }, charge)
+        })?;
+        if let Changes::Found(Page { rows, .. }) = &changes {
+            self.newest_seen = rows.last().map_or(self.newest_seen, |last| self.newest_seen.max(last.position));
+        }
+        Ok(changes)
+    }
+
+    pub(super) fn find_last_change_through(
+        &mut self,
+        fragment: Fragment,
+        last: Position,
+    ) -> Result<Option<(u64, Position)>, Stop> {
+        let (feed, through) = (self.open_feed(fragment)?, last.min(self.at));
+        let end =
+            self.ask_feed(&feed, |store, all, charge| find_feed_end(store, &FeedRequest { through, ..all }, charge))?;
+        self.newest_seen = end.map_or(self.newest_seen, |(_, position)| self.newest_seen.max(position));
+        Ok(end)
     }
 
     /// Goes by a second run at the newest position, so that neither this one's age nor the other copies that it reads matter.

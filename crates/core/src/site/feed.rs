@@ -13,22 +13,24 @@
 //! A new copy first learns where each strand stands, and takes all before that as gone. A fill then sends those changes, the
 //! latest first. The copy takes only changes that end just where its own begin, so no order of events can leave a hole in its feed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Direction, Fragment, LayoutId, OwnerId, Placement, Position, Sequence, SiteId, Span, TableId, encoding,
+    Direction, Fragment, LayoutId, OwnerId, Placement, Position, Sequence, SiteId, Span, TableId, Tick, encoding,
 };
 use tidemark_wire::change::EarlierChanges;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::stream::{FeedEnd, Item, Notice, Update, Write};
 
+use super::feed_holds::Holds;
 use crate::codec::{decode, encode};
+use crate::context::Context;
 use crate::large_update::LargeUpdate;
-use crate::{DiskError, LongValue, RecordWrite, Store};
+use crate::{DiskError, FeedStatus, LongValue, RecordWrite, SlotStatus, Store};
 
 /// Keeps pages small enough to decode many times in a search.
 const PAGE_CHANGES_MAX: usize = 256;
@@ -67,6 +69,9 @@ pub(crate) struct Feed {
     closed: VecDeque<Segment>,
     #[n(4)]
     open_bytes: u64,
+    /// From format 12 on.
+    #[n(5)]
+    holds: Option<Holds>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -88,6 +93,12 @@ struct PageOf<'a> {
     changes: &'a [(Position, &'a Write)],
 }
 
+impl Segment {
+    fn last_tick(&self) -> Tick {
+        self.ends.values().map(|end| end.position.tick).max().unwrap_or_default()
+    }
+}
+
 impl<W> Page<W> {
     pub fn count_after(&self) -> u64 {
         self.reserved.map_or(self.count_before + self.changes.len() as u64, |end| end.count)
@@ -98,6 +109,7 @@ impl Feed {
     /// Counts and keeps the changes in one entry of the log of `site`. Rows that come outside a stream are no changes, and
     /// the feed skips to where their writer says that it stands before it counts what follows.
     pub fn apply(&mut self, placement: &Placement, site: SiteId, events: &[Event], writes: &mut Vec<RecordWrite>) {
+        Holds::note(&mut self.holds, OwnerId(site.0), events);
         events.iter().for_each(|event| self.gather(placement, event, writes));
         let mut updates = Vec::with_capacity(events.iter().flat_map(Event::updates).count());
         let mut skip = |this: &mut Self, updates: &mut Vec<&Update>, strand: Strand, end, is_streamed: bool| {
@@ -286,10 +298,16 @@ impl Feed {
             });
         }
         let mut bytes: u64 = self.closed.iter().map(|segment| segment.bytes).sum();
-        while let Some(segment) = self
-            .closed
-            .pop_front_if(|oldest| bytes > collection.feed_bytes_max || age - oldest.age > collection.feed_age_max)
+        while let Some(oldest) = self.closed.front()
+            && (bytes > collection.feed_bytes_max || age - oldest.age > collection.feed_age_max)
         {
+            if let Some(holds) = &mut self.holds {
+                if collection.slot_bytes_max.is_some_and(|most| bytes <= most) && holds.want(oldest.last_tick()) {
+                    return self.join_held_segments();
+                }
+                holds.note_dropped_through(oldest.last_tick());
+            }
+            let segment = self.closed.pop_front().expect("there is an oldest");
             bytes -= segment.bytes;
             for (strand, end) in segment.ends {
                 if self.ends.contains_key(&strand) {
@@ -297,6 +315,58 @@ impl Feed {
                 }
             }
         }
+    }
+
+    /// Each segment lists every strand, and all are saved each second. So their number must not grow with a consumer's absence.
+    fn join_held_segments(&mut self) {
+        let older = self.closed.len().saturating_sub(SEGMENTS as usize);
+        let pair_bytes = |&first: &usize| self.closed[first].bytes + self.closed[first + 1].bytes;
+        if older > SEGMENTS as usize
+            && let Some(first) = (0..older - 1).min_by_key(pair_bytes)
+            && let Some(earlier) = self.closed.remove(first)
+        {
+            let later = &mut self.closed[first];
+            later.bytes += earlier.bytes;
+            for (strand, end) in earlier.ends {
+                later.ends.entry(strand).and_modify(|it| *it = end.max(*it)).or_insert(end);
+            }
+        }
+    }
+
+    pub fn status(&self, now: Tick, context: &Context) -> FeedStatus {
+        let bytes_after = |tick| {
+            let later = self.closed.iter().filter(|segment| segment.last_tick() > tick);
+            later.map(|segment| segment.bytes).sum::<u64>() + self.open_bytes
+        };
+        let slots = self.holds.iter().flat_map(Holds::iter).map(|(name, hold)| SlotStatus {
+            name: name.to_owned(),
+            lag_ms: now.since(hold.after).as_millis() as u64,
+            held_bytes: if hold.is_overrun() { 0 } else { bytes_after(hold.after) },
+            is_overrun: hold.is_overrun(),
+        });
+        let (_, bytes_max, slot_bytes_max) = context.tuning.upkeep.feed_limits(&context.plan.settings);
+        FeedStatus {
+            kept_bytes: bytes_after(Tick(0)),
+            slot_bytes_max: slot_bytes_max.max(bytes_max),
+            slots: slots.collect(),
+        }
+    }
+
+    /// A consumer of a slot may yet ask for the feeds of these dropped `tables`. So each strand goes only once no slot wants it,
+    /// and the record of how much is gone stays. Without that it would look like a strand in which nothing has happened.
+    pub fn release_dropped(&mut self, tables: &BTreeSet<TableId>, writes: &mut Vec<RecordWrite>) {
+        let Some(holds) = &self.holds else { return };
+        let is_over =
+            |strand: &Strand, end: &mut FeedEnd| tables.contains(&strand.0.table) && !holds.want(end.position.tick);
+        for (strand, end) in Vec::from_iter(self.ends.extract_if(.., is_over)) {
+            self.trim(strand, end, writes);
+            self.gone.remove(&strand);
+            self.closed.iter_mut().for_each(|segment| segment.ends.retain(|other, _| *other != strand));
+        }
+    }
+
+    pub fn has_had_slots(&self) -> bool {
+        self.holds.is_some()
     }
 
     pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool, writes: &mut Vec<RecordWrite>) {

@@ -6,6 +6,7 @@
 mod asked;
 mod course;
 mod feed;
+mod feed_holds;
 mod feed_reader;
 mod frontier;
 mod history;
@@ -301,8 +302,11 @@ impl SiteState {
                 let start = Fragment { table, owner: OwnerId(0) }.span().start;
                 batch.dropped.push(Span { start, end: Fragment { table, owner: OwnerId(u16::MAX) }.span().end });
                 self.frontier.forget_fragments(|fragment| fragment.table == table);
-                self.feed.forget_fragments(|fragment| fragment.table == table, &mut batch.records);
+                if !self.feed.has_had_slots() {
+                    self.feed.forget_fragments(|fragment| fragment.table == table, &mut batch.records);
+                }
             }
         }
+        self.feed.release_dropped(&self.reclaimed, &mut batch.records);
     }
 }

@@ -1,6 +1,7 @@
 //! What a node tells its operator. Everything is by name, so it can be shown as it is.
 
 mod copies;
+mod feeds;
 mod forwarding;
 mod leading;
 mod names;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Format, Formats};
 
 pub use self::copies::{CopyStatus, FenceStatus};
+pub use self::feeds::{FeedStatus, SlotStatus};
 pub use self::forwarding::ForwardingStatus;
 pub use self::leading::{ClockOffset, DetourStatus, LaneStatus, LateTable, LeaderStatus, StreamStatus, TideStatus};
 pub use self::outages::OutageStatus;
@@ -59,6 +61,8 @@ pub struct Status {
     pub forwarding: ForwardingStatus,
     /// The size of the stream that is kept for holders.
     pub stream_bytes: u64,
+    #[serde(default)]
+    pub feeds: FeedStatus,
     /// Large updates whose pieces are coming, and which have not committed yet.
     pub updates_staged: usize,
     /// How much of the committed large updates is still read from memory, because the store does not have it yet.

@@ -199,6 +199,17 @@ impl Reading {
     }
 
     /// Scrubbing, comparing copies, and what they have found.
+    fn feeds(&self, out: &mut Metrics) -> Result {
+        let feeds = &self.status.core.feeds;
+        out.gauge("tidemark_feed_kept_bytes", "Changes kept in the site's feeds.", feeds.kept_bytes as f64)?;
+        let each = |value: fn(&tidemark_core::SlotStatus) -> f64| {
+            feeds.slots.iter().map(move |slot| ([("slot", &slot.name[..])], value(slot)))
+        };
+        out.gauges("tidemark_slot_lag_seconds", "How far its consumer is behind.", each(|it| seconds(it.lag_ms)))?;
+        out.gauges("tidemark_slot_held_bytes", "Changes kept since then.", each(|it| it.held_bytes as f64))?;
+        out.gauges("tidemark_slot_overrun", "Whether some have been dropped.", each(|it| it.is_overrun.into()))
+    }
+
     fn integrity(&self, out: &mut Metrics) -> Result {
         let NodeStatus { core, scrub, .. } = &self.status;
         let (comparison, plain) = (&core.comparison, |count: u64| ([], count as f64));
@@ -284,6 +295,7 @@ impl Collector for Reading {
             Self::copies,
             Self::lanes,
             Self::streams,
+            Self::feeds,
             Self::integrity,
             Self::network,
             Self::machine,

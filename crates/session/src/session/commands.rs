@@ -75,6 +75,7 @@ impl<H: Host> Session<H> {
                 self.warn_outside_block("SET TRANSACTION");
                 self.block.set_modes(*modes).map(|()| "SET")?
             }
+            Command::SetSnapshot(name) => self.import_snapshot(name).map(|()| "SET")?,
             Command::SetSessionCharacteristics(modes) => {
                 if let Some(read_only) = modes.read_only {
                     self.set("default_transaction_read_only", Some(&settings::show_bool(read_only)), false)?;
@@ -182,7 +183,7 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    fn require_block(&self, what: &str) -> Result<()> {
+    pub(super) fn require_block(&self, what: &str) -> Result<()> {
         let message = || format!("{what} can only be used in transaction blocks");
         self.block
             .has_begun()

@@ -11,6 +11,7 @@ mod listening;
 mod named;
 mod parameter_types;
 mod repeats;
+mod replication;
 mod rollback;
 mod simple;
 mod whole_call;
@@ -100,6 +101,8 @@ pub struct Session<H: Host> {
     has_waited_for_rest: bool,
     /// The next messages, if they have been taken from the host in search of a request id.
     read_ahead: VecDeque<Result<Frame, Hangup>>,
+    /// Keeps the snapshot of a new replication slot, until it has been taken up.
+    exported: Option<Box<tidemark_core::Snapshot>>,
 }
 
 /// The state of the messages between one ReadyForQuery and the next.
@@ -143,6 +146,7 @@ impl<H: Host> Session<H> {
             row_bytes_max: 0,
             has_waited_for_rest: false,
             read_ahead: VecDeque::new(),
+            exported: None,
             runner: Runner::new(host, shared, login.location, login.identity, sender, login.watch, memory.reserve()),
             memory,
         }
@@ -569,6 +573,7 @@ impl<H: Host> Session<H> {
         self.host().note_transaction_over();
         self.settings.end_transaction(has_committed);
         self.runner.release(self.block.transaction.as_deref());
+        self.exported = None;
         self.block.reset(status);
         self.portals.clear();
         self.replies.end_transaction();

@@ -20,6 +20,9 @@ impl<H: Host> Session<H> {
     pub(super) async fn query(&mut self, frame: Frame) -> Result<(), Failure> {
         frame.check_strings(1)?;
         let query = self.runner.watch.begin_text(frame.decode::<Query>()?.query, self.exchange.arrived);
+        if self.settings.is_replication && Box::pin(self.replication_command(&query)).await? {
+            return Ok(());
+        }
         let split = self.runner.split(query, self.settings.statement_timeout).await;
         let (query, parts) = split.inspect_err(|error| self.drop_request_id(error))?;
         if self.settings.is_jdbc()

@@ -16,6 +16,7 @@ mod layout;
 mod names;
 mod new_history;
 mod objects;
+mod publication;
 mod sequence;
 mod table;
 mod trigger;
@@ -41,6 +42,7 @@ pub use names::{
 };
 pub use new_history::{begin_new_history, table_ids};
 pub use objects::{Namespace, PUBLIC_COMMENT, View};
+pub use publication::{Actions, Publication, Term};
 pub use sequence::{Block, Counter, Sequence, Series};
 pub use table::{
     Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, OnCommit, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table,
@@ -275,9 +277,7 @@ impl<'run> Catalog<'run> {
         {
             self.write(key(STORED_KEY, &name), &Entry::Index(table.name.clone()))?;
         }
-        let mut absent = Vec::new();
-        table.absent.iter().for_each(|value| row::encode(value, &mut absent));
-        self.write(key(TABLE, &table.name), &Entry::Table { table: Box::new(table), absent })
+        self.write(key(TABLE, &table.name), &Entry::of_table(table))
     }
 
     /// Forgets the name of the primary key that the rows of `table` are stored by, if there is one.
@@ -328,7 +328,8 @@ impl<'run> Catalog<'run> {
         }
     }
 
-    pub fn drop_table(&mut self, table: &Table) -> Result<(), Stop> {
+    pub fn drop_table(&mut self, table: &Table) -> Result {
+        self.note_former_storage(table)?;
         crate::run::note_all_rows_gone(table.id, self.access);
         for index in &table.indexes {
             self.free_name(index)?;
@@ -336,7 +337,7 @@ impl<'run> Catalog<'run> {
         }
         self.free_key_name(table)?;
         self.access.delete(key(TABLE, &table.name))?;
-        self.discard_rows(table.id)
+        Ok(self.discard_rows(table.id)?)
     }
 
     /// Frees a table's name, and keeps its rows.
@@ -422,6 +423,12 @@ impl<'run> Catalog<'run> {
 }
 
 impl Entry {
+    fn of_table(table: Table) -> Self {
+        let mut absent = Vec::new();
+        table.absent.iter().for_each(|value| row::encode(value, &mut absent));
+        Self::Table { table: Box::new(table), absent }
+    }
+
     fn into_table(self, written_at: Position) -> Checked<Arc<Table>> {
         let Self::Table { table, absent: encoded } = self else { return Err(unreadable()) };
         let (mut reader, mut absent) = (row::Reader::new(&encoded), Vec::new());

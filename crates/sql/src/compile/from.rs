@@ -277,6 +277,13 @@ impl Compiler<'_> {
                 let arrays = arguments.into_iter().map(|array| array.expr).collect();
                 Ok((Generator::Unnest, arrays, columns.ok_or_else(missing)?))
             }
+            // No publication has lists of columns or row filters.
+            "pg_get_publication_tables" if is_builtin_schema(name) => {
+                let tables = self.builtin_call(&Name::bare("publication.tables"), arguments)?.expr;
+                let none = || Expr::Constant(tidemark_value::Value::Null);
+                let shown = [("relid", Type::Oid), ("attrs", Type::Int2.array()?), ("qual", Type::Text)];
+                Ok((Generator::Unnest, vec![tables, none(), none()], columns(&shown)))
+            }
             "pg_get_keywords" if is_builtin_schema(name) && types.is_empty() => {
                 let lists = syntax::keywords().iter().cloned().map(Expr::Constant);
                 Ok((Generator::Unnest, lists.collect(), columns(&KEYWORDS)))

@@ -21,6 +21,7 @@ mod namespace;
 mod owner;
 mod ownership;
 mod proof;
+mod publication;
 mod rename;
 mod rewrite;
 mod sequence;
@@ -147,6 +148,7 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
             set_text_key_rule(role.as_deref(), *names_owners, statement, catalog).map(|()| *tag)
         }
         Schema::Trigger { table, name, change } => trigger::run(table, name, change, statement, catalog),
+        Schema::Publication(written) => publication::run(written, statement, catalog),
         Schema::Type(written) => user_type::run(written, statement, catalog),
         Schema::CreateFunction(written) => function::create(written, statement.checks_function_bodies(), catalog)
             .map(|()| if written.is_procedure { Tag::CreateProcedure } else { Tag::CreateFunction }),

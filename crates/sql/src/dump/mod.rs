@@ -2,7 +2,7 @@
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
-//! - `schema`, `extension`, `type`, `domain rule`, `table`, `sequence`, `index`, `function`, `foreign key`, `trigger`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
+//! - `schema`, `extension`, `type`, `domain rule`, `table`, `sequence`, `index`, `function`, `foreign key`, `trigger`, `view`, `publication`, `comment`, `role`, `setting`, `grant`: a statement.
 //!   Those of one kind are in an order in which they can be run.
 //! - `column`, `key`: the columns of a table's rows, internal ones last, and those that they are stored by, in order and quoted.
 //! - `home`: a table's home site.
@@ -10,6 +10,7 @@
 
 pub mod a4fe59d;
 pub mod last_writes;
+mod publications;
 pub mod requests;
 pub mod state;
 mod user_types;
@@ -184,7 +185,7 @@ impl TableParts {
 pub const DUMP_EDITION: u32 = 2;
 
 /// The kinds of records that the first edition lacks.
-const SECOND_EDITION: [&str; 4] = ["extension", "type", "domain rule", "trigger"];
+const SECOND_EDITION: [&str; 5] = ["extension", "type", "domain rule", "trigger", "publication"];
 
 /// The nodes make this check, since a program cannot know what came after it. The `backup` of every release reads the dump at a position.
 pub fn require_known_edition(settings: Option<&ChangedSettings>, kind: &Value) -> Result {
@@ -277,6 +278,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         grants.push((format!("TABLE {name}"), view.grants));
         comments.push((format!("{kind} {name}"), view.comment));
     }
+    catalog.publications()?.iter().for_each(|it| add("publication", &it.name, publications::create(it, &tables)));
     for (role, value) in catalog.text_key_rules()? {
         let role = if role.is_empty() { "ALL".to_owned() } else { quoted(&role) };
         add("setting", &role, format!("ALTER ROLE {role} SET {} = {value}", crate::setting::TEXT_KEYS_NAME_OWNERS));
@@ -435,6 +437,7 @@ fn create_role(role: &Role) -> String {
     let mut words = vec![format!("CREATE ROLE {}", quoted(&role.name))];
     words.extend(role.can_log_in.then(|| "LOGIN".to_owned()));
     words.extend(role.is_superuser.then(|| "SUPERUSER".to_owned()));
+    words.extend(role.may_replicate.map(|_| "REPLICATION".to_owned()));
     words.extend(role.verifier.as_ref().map(|verifier| format!("PASSWORD {}", literal(&verifier.to_text()))));
     let groups: Vec<_> = role.groups.iter().map(|rights| rights.name()).collect();
     words.extend((!groups.is_empty()).then(|| format!("IN ROLE {}", groups.join(", "))));

@@ -73,6 +73,11 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
         match attribute {
             Attribute::Login(on) => role.can_log_in = *on,
             Attribute::Superuser(on) => role.is_superuser = *on,
+            Attribute::Replication(false) => role.may_replicate = None,
+            Attribute::Replication(true) => {
+                Catalog::new(access).require_format_12("a role with REPLICATION")?;
+                role.may_replicate = Some(true);
+            }
             Attribute::InGroups(groups) => groups.iter().try_for_each(|group| join(&mut role, group, access))?,
             Attribute::ConnectionsMax(most) => role.connections_max = *most,
             Attribute::StatementTimeMax(time) => role.statement_time_max = *time,

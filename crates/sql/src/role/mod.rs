@@ -63,6 +63,9 @@ pub struct Role {
     /// Its values of [inherited](crate::setting::Inherited) settings, by name.
     #[cbor(n(11), default)]
     pub settings: BTreeMap<String, String>,
+    /// Set to true by `REPLICATION`, from format 12 on.
+    #[n(14)]
+    pub(crate) may_replicate: Option<bool>,
 }
 
 /// The built-in groups. Each has the rights of the ones before it, on every object.
@@ -97,6 +100,10 @@ impl Role {
         let is_meant =
             |allowed: &String| allowed == name || placement.spec().heirs.get(allowed).is_some_and(|it| it == name);
         self.sites.as_ref().is_none_or(|sites| sites.iter().any(is_meant))
+    }
+
+    pub fn may_replicate(&self) -> bool {
+        self.is_superuser || self.may_replicate.is_some()
     }
 
     /// The highest group that it is in directly.

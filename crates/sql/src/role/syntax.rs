@@ -15,6 +15,7 @@ pub enum RoleStatement {
 pub enum Attribute {
     Login(bool),
     Superuser(bool),
+    Replication(bool),
     Password(Option<Password>),
     InGroups(Vec<String>),
     ConnectionsMax(Option<u32>),

@@ -19,6 +19,7 @@ mod newer;
 mod parser;
 mod procedure;
 pub mod procedure_tree;
+pub mod publication_tree;
 pub mod request_id;
 pub mod scan;
 pub mod schema_tree;

@@ -4,6 +4,7 @@ use super::type_tree::TypeStatement;
 use minicbor::{Decode, Encode};
 use tidemark_value::Type;
 
+use super::publication_tree::PublicationStatement;
 use super::tree::{Name, TypeName};
 use crate::catalog::{Check, ColumnStyle, Deferral, Identity, Privilege, ReferenceRules};
 
@@ -94,6 +95,7 @@ pub enum Schema {
     },
     CreateFunction(CreateFunction),
     Type(TypeStatement),
+    Publication(PublicationStatement),
     Trigger {
         table: Name,
         name: String,
@@ -445,6 +447,7 @@ impl Schema {
                 | TypeStatement::Alter { change: super::type_tree::TypeChange::DropCheck { if_exists, .. }, .. },
             )
             | Self::Trigger { change: TriggerChange::Drop { if_exists }, .. }
+            | Self::Publication(PublicationStatement::Drop { if_exists, .. })
             | Self::Rename { if_exists, .. } => *if_exists,
             // These go through whatever there is, and a site that is cut off may not know of all of it.
             Self::Grant(_) | Self::SetTextKeyRule { .. } => true,

@@ -62,6 +62,7 @@ static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
     all.add_privileges();
     all.add_sizes();
     all.add_absent();
+    all.add_replication();
     all
 });
 
@@ -350,7 +351,26 @@ impl Functions {
         self.of_caller("shobj_description", &[&[Oid, Name]], Text, nothing);
         self.of_caller("pg_tablespace_size", &[&[Name], &[Oid]], Int8, nothing);
         self.of_caller("pg_tablespace_location", &[&[Oid]], Text, |_, _| Ok("".into()));
-        self.of_caller("pg_relation_is_publishable", &[&[Regclass]], Bool, |_, _| Ok(false.into()));
+    }
+
+    fn add_replication(&mut self) {
+        // There is no type `pg_lsn`, and no node is in recovery.
+        self.of_schema("pg_current_wal_lsn", &[&[]], Text, |objects, _| Ok(objects.present.to_string().into()));
+        self.of_caller("pg_last_wal_receive_lsn", &[&[]], Text, |_, _| Ok(Value::Null));
+        self.of_schema("pg_get_replica_identity_index", &[&[Regclass]], Oid, |objects, a| {
+            let primary = objects.indexes().find(|(_, index)| index.is_primary && index.table == oid(&a[0]));
+            Ok(primary.map(|(index, _)| index.oid).into())
+        });
+        // It is behind `pg_get_publication_tables`.
+        self.of_schema("publication.tables", &[&[Text]], Type::Array(Element::Oid), |objects, a| {
+            let publication = objects.publications.iter().find(|it| it.name == text(&a[0]));
+            let absent = || fail(sqlstate::UNDEFINED_OBJECT, format!("publication \"{}\" does not exist", a[0]));
+            Ok(Vec::from_iter(objects.tables_of(publication.ok_or_else(absent)?).iter().map(|it| Value::from(it.oid)))
+                .into())
+        });
+        self.of_schema("pg_relation_is_publishable", &[&[Regclass]], Bool, |objects, a| {
+            Ok(objects.relation(oid(&a[0])).map(|relation| relation.is_publishable()).into())
+        });
     }
 }
 

@@ -106,6 +106,8 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         loader.add_function(oid, function);
     }
     tables.iter().for_each(|table| loader.add_triggers(table));
+    loader.objects.publications = catalog.publications()?;
+    loader.objects.present = crate::replication::present(catalog.access);
     loader.add_roles(crate::Role::all(catalog.access)?)?;
     Ok(loader.objects)
 }
@@ -122,6 +124,8 @@ impl<'tables> Loader<'tables> {
             routines: Vec::new(),
             roles: Vec::new(),
             triggers: Vec::new(),
+            publications: Vec::new(),
+            present: Default::default(),
             types: Vec::new(),
             comments: BTreeMap::new(),
             places: HashMap::new(),
@@ -413,13 +417,14 @@ impl<'tables> Loader<'tables> {
             name: name.into(),
             is_superuser: false,
             can_log_in: false,
+            may_replicate: false,
             serial: None,
             grantee: Grantee::of_group(group),
             connections_max: None,
             groups: vec![],
         };
         let founder = built_in(FOUNDER, &self.objects.caller.founder, Group::Administrator);
-        self.objects.roles.push(Role { is_superuser: true, can_log_in: true, ..founder });
+        self.objects.roles.push(Role { is_superuser: true, can_log_in: true, may_replicate: true, ..founder });
         self.objects.roles.extend(Group::ALL.map(|group| built_in(group_oid(group), group.name(), group)));
         let oids: BTreeMap<_, _> =
             roles.iter().map(|role| (role.serial, self.new_oid(&format!("role {}", role.serial)))).collect();
@@ -431,6 +436,7 @@ impl<'tables> Loader<'tables> {
                 name: role.name.as_str().into(),
                 is_superuser: role.is_superuser,
                 can_log_in: role.can_log_in,
+                may_replicate: role.may_replicate.is_some(),
                 serial: Some(role.serial),
                 grantee: Grantee::of(role.clone(), |name| Ok(by_name.get(name).map(|&role| role.clone())))?,
                 connections_max: role.connections_max,

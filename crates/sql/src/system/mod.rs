@@ -68,6 +68,11 @@ impl Inspector {
         if table.name == "pg_cursors" && self.caller.session.has_cursors {
             return Err(unsupported("reading pg_cursors while a cursor is open", "Keep their names yourself.").into());
         }
+        if table.name == tables::replication::SLOTS {
+            let rows: Rc<[_]> = tables::replication::slots(table, access)?.into();
+            self.tables.push((table, rows.clone()));
+            return Ok(rows);
+        }
         let objects = self.objects(access)?;
         hold(objects.count() * ROW_BYTES, access)?;
         pay(access, objects.count() * ROW_NANOSECONDS)?;

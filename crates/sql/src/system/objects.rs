@@ -45,6 +45,9 @@ pub struct Objects {
     pub roles: Vec<Role>,
     /// Those of one table are together, in the order of their names.
     pub triggers: Vec<TableTrigger>,
+    pub publications: Vec<crate::catalog::Publication>,
+    /// After all that the site has committed, as far as this node knows.
+    pub present: crate::replication::Lsn,
     pub types: Vec<super::user_types::DefinedType>,
     /// By an object's OID and a column's number or zero: the object's class, and what COMMENT has said.
     pub comments: BTreeMap<(u32, i32), (u32, String)>,
@@ -187,6 +190,7 @@ pub struct Role {
     pub name: Text,
     pub is_superuser: bool,
     pub can_log_in: bool,
+    pub may_replicate: bool,
     /// None for the founder and the built-in groups.
     pub serial: Option<u32>,
     pub grantee: Grantee,
@@ -208,6 +212,7 @@ impl Objects {
             + self.schemas.len()
             + self.roles.len()
             + 3 * self.triggers.len()
+            + self.publications.iter().map(|it| 1 + self.tables_of(it).len()).sum::<usize>()
             + self.types.iter().map(|it| 2 + it.stored.labels().len()).sum::<usize>()
     }
 

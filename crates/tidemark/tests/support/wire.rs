@@ -165,7 +165,7 @@ impl Wire {
         self.stream.write_all(&bytes).unwrap();
     }
 
-    fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
+    pub fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
         let mut header = [0; 5];
         match self.stream.read_exact(&mut header) {
             Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => panic!("no answer"),

@@ -6,6 +6,7 @@ mod moving;
 mod postgres;
 mod psql;
 mod quick_starts;
+mod replication;
 #[path = "../support/mod.rs"]
 mod support;
 mod transhipment;

@@ -37,7 +37,10 @@ fn a_database_moves_in_and_out_again_and_is_equal() {
     for (file, cause) in [
         (dump.replace(late_row, "\tZ\tn24000\n"), format!("line {}: \"Z\" is not a site", line_of(late_row))),
         (dump[..dump.find(late_row).unwrap() + late_row.len()].to_owned(), "cut short".into()),
-        (format!("{dump}CREATE POLICY p ON public.codes; CREATE PUBLICATION p;"), "2 of the statements".into()),
+        (
+            format!("{dump}CREATE POLICY p ON public.codes; CREATE STATISTICS s ON a, b FROM t;"),
+            "2 of the statements".into(),
+        ),
         (format!("{dump}COMMIT;"), "no such statement".into()),
         ("PGDMP".into(), "pg_restore".into()),
     ] {

@@ -22,13 +22,18 @@ impl Postgres {
             assert!(Command::new("chown").arg("postgres").arg(&server.0).status().unwrap().success());
         }
         assert!(server.run("initdb", &["-U", "tidemark", "-A", "trust", "--no-sync", "--locale=C", "-E", "UTF8"]));
-        let options = format!("-k {} -c listen_addresses= -c fsync=off", server.0.display());
+        let options =
+            format!("-k {} -c listen_addresses= -c fsync=off -c wal_retrieve_retry_interval=500", server.0.display());
         assert!(server.run("pg_ctl", &["-l", "log", "-o", &options, "start"]));
         server
     }
 
     pub fn dsn(&self) -> String {
         format!("host={} user=tidemark dbname=postgres", self.0.display())
+    }
+
+    pub fn log(&self) -> String {
+        std::fs::read_to_string(self.0.join("log")).unwrap()
     }
 
     fn run(&self, program: &str, arguments: &[&str]) -> bool {

@@ -23,6 +23,7 @@ mod join;
 mod merge;
 mod names;
 mod objects;
+mod publication;
 mod query;
 mod refused;
 mod role;
@@ -74,6 +75,7 @@ macro_rules! each {
 use each;
 
 pub fn parse_statement(text: &str) -> Checked<Statement> {
+    let text = publication::without_transaction_id(text);
     LongInsert::of(text).map_or_else(|| parse_whole(text), |insert| insert.parse())
 }
 

@@ -12,7 +12,7 @@ use crate::role::{Attribute, Password, RoleStatement};
 use crate::setting::{inherited, parse_duration};
 
 const PASSWORD_BYTES_MAX: usize = 1024;
-pub const OPTIONS_HINT: &str = "A role may have LOGIN, PASSWORD, SUPERUSER, CONNECTION LIMIT and IN ROLE.";
+pub const OPTIONS_HINT: &str = "A role may have LOGIN, PASSWORD, SUPERUSER, REPLICATION, CONNECTION LIMIT and IN ROLE.";
 
 pub fn create(written: &pg::CreateRoleStmt) -> Checked<RoleStatement> {
     let pg::CreateRoleStmt { role, options, stmt_type: _ } = written;
@@ -86,6 +86,7 @@ fn attributes(options: &[Node]) -> Checked<Vec<Attribute>> {
         let attribute = match (option.defname.as_str(), option.arg.as_deref().map(inner).transpose()?) {
             ("canlogin", Some(NodeEnum::Boolean(truth))) => Attribute::Login(truth.boolval),
             ("superuser", Some(NodeEnum::Boolean(truth))) => Attribute::Superuser(truth.boolval),
+            ("isreplication", Some(NodeEnum::Boolean(truth))) => Attribute::Replication(truth.boolval),
             ("connectionlimit", Some(NodeEnum::Integer(most))) if most.ival < -1 => {
                 return Err(SqlError::invalid_parameter(format!("invalid connection limit: {}", most.ival)));
             }

@@ -82,9 +82,7 @@ impl Lowering<'_> {
             (VariableSetKind::VarSetMulti, "session characteristics") => {
                 Command::SetSessionCharacteristics(self.modes(args)?)
             }
-            (VariableSetKind::VarSetMulti, _) => {
-                return Err(unsupported("SET TRANSACTION SNAPSHOT", "Use SET tidemark.after."));
-            }
+            (VariableSetKind::VarSetMulti, _) => Command::SetSnapshot(self.plain_value(args.first())?),
             (_, "role" | "session_authorization") => {
                 return Err(unsupported("SET ROLE or SET SESSION AUTHORIZATION", "Connect as that user."));
             }

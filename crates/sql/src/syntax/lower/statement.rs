@@ -15,6 +15,8 @@ impl Lowering<'_> {
             return Ok(statement);
         } else if let Some(statement) = self.type_statement(written)? {
             return Ok(Statement::Schema(Schema::Type(statement)));
+        } else if let Some(statement) = self.publication_statement(written)? {
+            return Ok(Statement::Schema(Schema::Publication(statement)));
         } else if let Some(statement) = self.trigger_statement(written)? {
             return Ok(Statement::Schema(statement));
         }

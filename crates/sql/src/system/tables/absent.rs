@@ -51,19 +51,6 @@ pub static TABLES: &[SystemTable] = &[
             stxkind:_char stxexprs:text",
         rows: none,
     },
-    SystemTable {
-        name: "pg_publication",
-        oid: 6104,
-        columns: "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool \
-            pubtruncate:bool pubviaroot:bool",
-        rows: none,
-    },
-    SystemTable {
-        name: "pg_publication_rel",
-        oid: 6106,
-        columns: "oid:oid prpubid:oid prrelid:oid prqual:text prattrs:int2vector",
-        rows: none,
-    },
     SystemTable { name: "pg_publication_namespace", oid: 6237, columns: "oid:oid pnpubid:oid pnnspid:oid", rows: none },
     SystemTable {
         name: "pg_foreign_table",

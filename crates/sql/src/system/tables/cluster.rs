@@ -53,13 +53,13 @@ pub static TABLES: &[SystemTable] = &[
 fn roles(objects: &Objects, rows: &mut Rows) {
     for role in &objects.roles {
         row!(rows, oid: role.oid, rolname: &role.name, rolsuper: role.is_superuser, rolcanlogin: role.can_log_in,
-            rolconnlimit: role.connections_max.map_or(-1, i64::from));
+            rolreplication: role.may_replicate, rolconnlimit: role.connections_max.map_or(-1, i64::from));
     }
 }
 
 fn users(objects: &Objects, rows: &mut Rows) {
     for role in objects.roles.iter().filter(|role| role.can_log_in) {
-        row!(rows, usesysid: role.oid, usename: &role.name, usesuper: role.is_superuser);
+        row!(rows, usesysid: role.oid, usename: &role.name, usesuper: role.is_superuser, userepl: role.may_replicate);
     }
 }
 

@@ -7,6 +7,7 @@ mod cluster;
 mod extensions;
 mod information_schema;
 mod relations;
+pub mod replication;
 mod routines;
 mod triggers;
 pub mod types;
@@ -72,6 +73,7 @@ static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
         types::TABLES,
         user_types::TABLES,
         triggers::TABLES,
+        replication::TABLES,
         routines::TABLES,
         extensions::TABLES,
         cluster::TABLES,

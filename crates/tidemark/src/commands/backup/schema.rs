@@ -84,6 +84,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
         }
         self.in_any_order("trigger", manifest.definitions("trigger"), "")?;
         self.in_any_order("view", manifest.definitions("view"), "")?;
+        self.in_any_order("publication", manifest.definitions("publication"), "")?;
         for Definition { name, statement, .. } in manifest.definitions("comment") {
             let failure = self.define(statement)?.err().filter(|failure| !a4fe59d::is_stale_comment(manifest, failure));
             self.missing.extend(failure.map(|failure| format!("comment {name}: {failure}")));

@@ -22,6 +22,7 @@ pub fn show(site: &Site) {
         show_list("clock", [format!("{} ms behind", core.clock_lag_ms)].into_iter().chain(left_behind));
         show_list("copies", describe_copies(core));
         show_list("streams", core.leading.streams.iter().map(describe_stream));
+        show_list("slots", super::slots::describe(core));
         show_list("suspended", core.outages.suspended.iter().cloned());
         show_list("witnesses", core.outages.witnesses.iter().cloned());
         show_list("fences", core.fences.iter().map(describe_fence));

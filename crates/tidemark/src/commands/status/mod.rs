@@ -3,6 +3,7 @@
 mod details;
 mod refusals;
 mod site;
+mod slots;
 mod troubles;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -46,6 +46,7 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     }));
     lines.extend(split_backup(sites));
     lines.extend(late_backups(sites));
+    lines.extend(sites.iter().flat_map(super::slots::troubles));
     lines.extend(expiring_certificates(sites));
     lines.extend(injected(faults));
     lines

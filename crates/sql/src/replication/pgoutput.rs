@@ -1,0 +1,244 @@
+//! Writes the messages of the plugin `pgoutput`, in version 1 of its protocol, each in a CopyData message of its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::BufMut;
+use tidemark_base::{Change, Fragment, Operation, Placement, Position, TableId};
+use tidemark_value::{CastContext, Timestamp, Value, wire};
+
+use super::selection::Followed;
+use super::{Lsn, cannot_go_on};
+use crate::catalog::{Actions, Table, TableColumn, split_name};
+use crate::error::Checked;
+use crate::feed_cursor::padded_keys;
+use crate::spelling;
+use crate::system::table_oid;
+
+/// PostgreSQL keeps the lower ids for itself.
+const FIRST_TRANSACTION_ID: u32 = 3;
+
+pub(super) struct Transaction {
+    position: Position,
+    /// That of its next change.
+    next: Lsn,
+    pub commit: Lsn,
+    /// False if the consumer has it already, and it is only counted.
+    is_wanted: bool,
+    /// One of which nothing is published never begins.
+    has_begun: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Writer {
+    /// As PostgreSQL counts time.
+    pub now: i64,
+    /// By a table's OID: the messages that last described it, and the storage whose definition they are known to fit.
+    described: BTreeMap<u32, (Vec<u8>, Option<TableId>)>,
+    row: Vec<Value>,
+}
+
+impl Transaction {
+    pub fn new(position: Position, first: Lsn, commit: Lsn, is_wanted: bool) -> Self {
+        Self { position, next: first, commit, is_wanted, has_begun: false }
+    }
+
+    fn time(&self) -> i64 {
+        Timestamp::from_unix_micros(self.position.tick.0.cast_signed()).0
+    }
+}
+
+impl Writer {
+    /// Any table may have another definition from here on.
+    pub fn forget_definitions(&mut self) {
+        self.described.values_mut().for_each(|(_, storage)| *storage = None);
+    }
+
+    pub fn change(
+        &mut self,
+        transaction: &mut Transaction,
+        followed: &Followed,
+        change: &Change,
+        placement: &Placement,
+        out: &mut Vec<u8>,
+    ) -> Checked<()> {
+        let (action, kind, tuple) = match change.operation {
+            Operation::Insert => (Actions::INSERT, b'I', b'N'),
+            Operation::Update | Operation::Respell => (Actions::UPDATE, b'U', b'N'),
+            Operation::Delete => (Actions::DELETE, b'D', b'K'),
+        };
+        if transaction.is_wanted && followed.actions_at(change.position).is_some_and(|it| it.has(action)) {
+            let table = &*followed.table;
+            decode(followed, change, placement, &mut self.row)?;
+            self.begin(transaction, out);
+            self.describe(table, out);
+            data(out, transaction.next, self.now, |out| {
+                out.put_u8(kind);
+                out.put_u32(table_oid(table));
+                out.put_u8(tuple);
+                out.put_u16(columns(table).count() as u16);
+                for (at, _) in columns(table) {
+                    match &self.row[at] {
+                        value if value.is_null() || kind == b'D' && !table.key_columns().contains(&at) => {
+                            out.put_u8(b'n')
+                        }
+                        value => with_length(out, b't', 0, |out| wire::write_text(value, out)),
+                    }
+                }
+            });
+        }
+        transaction.next = transaction.next.after(1);
+        Ok(())
+    }
+
+    pub fn truncate(&mut self, transaction: &mut Transaction, storages: &[Arc<Followed>], out: &mut Vec<u8>) {
+        if transaction.is_wanted && !storages.is_empty() {
+            self.begin(transaction, out);
+            storages.iter().for_each(|it| self.describe(&it.table, out));
+            data(out, transaction.next, self.now, |out| {
+                out.put_u8(b'T');
+                out.put_u32(storages.len() as u32);
+                out.put_u8(0);
+                storages.iter().for_each(|it| out.put_u32(table_oid(&it.table)));
+            });
+        }
+        transaction.next = transaction.next.after(1);
+    }
+
+    pub fn commit(&self, transaction: Transaction, end: Lsn, out: &mut Vec<u8>) {
+        debug_assert_eq!(transaction.next, transaction.commit, "a transaction has as many changes as were counted");
+        if transaction.has_begun {
+            data(out, end, self.now, |out| {
+                out.put_slice(b"C\0");
+                out.put_u64(transaction.commit.0);
+                out.put_u64(end.0);
+                out.put_i64(transaction.time());
+            });
+        }
+    }
+
+    fn begin(&self, transaction: &mut Transaction, out: &mut Vec<u8>) {
+        if !std::mem::replace(&mut transaction.has_begun, true) {
+            data(out, transaction.next, self.now, |out| {
+                out.put_u8(b'B');
+                out.put_u64(transaction.commit.0);
+                out.put_i64(transaction.time());
+                // An odd modulus keeps the ids of any two transactions apart, but for a rare chance.
+                out.put_u32(FIRST_TRANSACTION_ID + (transaction.commit.0 % 4_294_967_291) as u32);
+            });
+        }
+    }
+
+    /// Tells the consumer of the table and of its columns' types, unless it knows them as they are.
+    fn describe(&mut self, table: &Table, out: &mut Vec<u8>) {
+        let (known, storage) = self.described.entry(table_oid(table)).or_default();
+        if storage.replace(table.id) == Some(table.id) {
+            return;
+        }
+        let mut messages = Vec::new();
+        description(table, 0, &mut messages);
+        if *known != messages {
+            description(table, self.now, out);
+            *known = messages;
+        }
+    }
+}
+
+/// Says that all has been sent that commits below `sent`.
+pub fn keepalive(out: &mut Vec<u8>, sent: Lsn, now: i64, wants_reply: bool) {
+    with_length(out, b'd', 4, |out| {
+        out.put_u8(b'k');
+        out.put_u64(sent.0);
+        out.put_i64(now);
+        out.put_u8(wants_reply.into());
+    });
+}
+
+/// As in PostgreSQL 15, a generated column is left for the consumer to compute.
+fn columns(table: &Table) -> impl Iterator<Item = (usize, &TableColumn)> {
+    table.visible_columns().filter(|(_, column)| column.generation.is_none())
+}
+
+fn description(table: &Table, now: i64, out: &mut Vec<u8>) {
+    let string = |out: &mut Vec<u8>, text: &str| out.extend(text.bytes().chain([0]));
+    for (_, column) in columns(table) {
+        let oid = column.modifier.oid(column.of);
+        // A domain goes by the name of its base.
+        let (schema, name) = match column.of.element().unwrap_or(column.of).user() {
+            Some(user) => split_name(&user.definition().name),
+            None if oid == column.of.oid() => continue,
+            None => ("", column.of.element().unwrap_or(column.of).short_name()),
+        };
+        data(out, Lsn(0), now, |out| {
+            out.put_u8(b'Y');
+            out.put_u32(oid);
+            string(out, schema);
+            out.extend(column.of.is_array().then_some(b'_'));
+            string(out, name);
+        });
+    }
+    data(out, Lsn(0), now, |out| {
+        out.put_u8(b'R');
+        out.put_u32(table_oid(table));
+        <[&str; 2]>::from(split_name(&table.name)).into_iter().for_each(|name| string(out, name));
+        out.put_u8(b'd');
+        out.put_u16(columns(table).count() as u16);
+        for (at, column) in columns(table) {
+            out.put_u8(table.key_columns().contains(&at).into());
+            string(out, &column.name);
+            out.put_u32(column.modifier.oid(column.of));
+            out.put_i32(column.modifier.typmod());
+        }
+    });
+}
+
+/// Fills in the new row, or for a delete the key. A feed has no old rows, so only the primary key can say which row is meant.
+fn decode(followed: &Followed, change: &Change, placement: &Placement, row: &mut Vec<Value>) -> Checked<()> {
+    let (table, is_insert) = (&*followed.table, change.operation == Operation::Insert);
+    let unknown_row =
+        |why: &str| cannot_go_on(format_args!("a row of table {} was updated or deleted, {why}", table.name));
+    if !is_insert && table.primary_key().is_none() {
+        let hint = "Give the table a primary key, or publish only its inserts. Then make a new slot, and copy the tables again.";
+        return Err(unknown_row("and the table has no primary key").with_hint(hint));
+    }
+    row.clear();
+    row.resize(table.columns.len(), Value::Null);
+    table.decode_key(&change.key, placement, row)?;
+    for (at, _) in padded_keys(table) {
+        row[at] = table.columns[at].modifier.apply(std::mem::take(&mut row[at]), CastContext::Assignment)?;
+    }
+    let owner = Fragment::of(&change.key).owner;
+    let built_at = followed.key_built_at.iter().find(|it| it.0 == owner).map(|it| it.1);
+    let is_known = match change.operation {
+        Operation::Insert => true,
+        Operation::Respell => false,
+        Operation::Update => table.later_key().is_none() || Some(change.position) > table.key_added_at.max(built_at),
+        Operation::Delete => !spelling::is_kept(table) || spelling::decode(table, &change.value, row)?,
+    };
+    if !is_known {
+        return Err(unknown_row("and its key was then another, or was spelt otherwise"));
+    }
+    match change.operation {
+        Operation::Delete => Ok(()),
+        _ => table.decode_value(&change.value, std::iter::repeat(true), row),
+    }
+}
+
+/// An XLogData message.
+fn data(out: &mut Vec<u8>, lsn: Lsn, now: i64, body: impl FnOnce(&mut Vec<u8>)) {
+    with_length(out, b'd', 4, |out| {
+        out.put_u8(b'w');
+        out.put_u64(lsn.0);
+        out.put_u64(lsn.0);
+        out.put_i64(now);
+        body(out);
+    });
+}
+
+fn with_length(out: &mut Vec<u8>, tag: u8, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
+    out.put_slice(&[tag, 0, 0, 0, 0]);
+    let start = out.len();
+    body(out);
+    let length = (out.len() - start + extra) as u32;
+    out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+}

@@ -1,0 +1,60 @@
+# Logical replication, made from the feeds
+
+**The problem.** No standard tool could follow a site. A program had to poll one feed for each table and owner, 73 at a port of the freight network, and merge them itself. After an hour's absence it had to read everything again.
+[The manual](../docs/replication.md) says what there is now.
+
+## Where the stream comes from
+
+| option | verdict |
+| --- | --- |
+| The site's Raft log, as PostgreSQL decodes its WAL | It has copies' updates in the order of arrival, which is not the serial order, and is trimmed within seconds. Holding it would hold marks, answers and request ids too. |
+| A log of its own, merged as entries are applied | Every booking would write its rows a third time, with or without a consumer. |
+| A client that polls `tidemark.changes` and writes JSON | One more program to run, and no PostgreSQL subscriber could use it. |
+| **Merge the feeds when they are read** | Chosen. A feed is already by position, is the same at every node, and says when something is gone. The read rule says how far all are complete. |
+
+So a booking pays one comparison of its keys' table with that of the slots, and nothing else.
+
+## 112 bits in 64
+
+A consumer goes on from an LSN, so a transaction must get the same one each time. A position does not fit.
+
+| option | verdict |
+| --- | --- |
+| The tick, with all of a tick's transactions sent as one | Simple and safe, but even three statements from one `psql` shared a tick. Debezium also tells by a change's LSN whether it has had it. |
+| The sum of the feeds' `seq` | It changes meaning whenever a table or a copy comes or goes. |
+| A counter that the slot stores | A subscriber compares the LSNs of two slots, when the worker that has copied a table hands it over. |
+| **The tick and a count within it, which may run over** | Chosen (`replication/lsn.rs`). A microsecond has room for 512 numbers, so the count is soon behind the time again. |
+
+The count depends on what is published. So publications remember their past, and a slot remembers its publications while its consumer is within a tick.
+A new slot begins only at a tick past which no other slot's count can reach. Otherwise a subscriber could apply a large transaction twice, once from its copy and once from the stream.
+
+## The catalog of the past is gone
+
+PostgreSQL decodes by the catalog as it was. Here old versions last five seconds. Rows can be read by any later definition, so columns go by the present one. The rest is kept on purpose:
+
+- A publication lists each table's **terms**, from and until. With only its present list, a table that was taken out while the consumer was away would lose its last changes in silence.
+- A table that is dropped or truncated leaves its definition in the catalog.
+- The slot lists whose rows the site held, since a feed says nothing of a copy that comes or goes.
+
+At first a dropped table's feed went with its rows, and a consumer that was five seconds behind got an error. That was safe, but one nightly `TRUNCATE` would have ended every slot that was away.
+Now those feeds are held like any others, and leave behind the record of how much is gone.
+
+## The slot
+
+| option | verdict |
+| --- | --- |
+| In the catalog | Each confirmation would need a majority of the sites. |
+| New events in the site's log | New code in the gateway, the leader and the snapshots. |
+| **A private row, written by compare-and-set** | Chosen. Failover, restart and fencing come with it. The core only notes its first eight bytes as it applies them. |
+
+The sender writes how far it will go *before* it sends. That costs a commit for each stretch, and shows exactly when every data folder has been put back from a copy: the consumer then asks for a place that was never offered.
+A lease of some seconds ahead would have saved the writes, and missed just the copies that were taken shortly before.
+
+Each segment of the feeds lists every strand, and all are saved each second. A week's absence would have made 1,344 segments, so held ones are joined, and there are about 16.
+
+## What Debezium asks
+
+Its connector was read, and version 3.6.3 was run. Beyond what a subscriber needs, it asks for `wal_level`, `pg_replication_slots`, `SET TRANSACTION SNAPSHOT` on an ordinary connection, and two more things:
+
+- **Its transaction's id.** An id that did not rise would mislead the programs that order an outbox by it. So `pg_current_xact_id()` stays refused, and Debezium's one question gets the 0 that a standby gives it.
+- **`pg_current_wal_lsn()`**, from which it starts if it has not made the slot itself. Copies trail the clock, so skipping to there could lose their changes. Such a reading has low bits of its own, and skips nothing.
