@@ -14,6 +14,7 @@ pub mod forwarding;
 pub mod message;
 pub mod piece;
 pub mod promises;
+pub mod records;
 pub mod schema;
 pub mod stream;
 pub mod survey;

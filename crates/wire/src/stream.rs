@@ -16,6 +16,7 @@ use tidemark_consensus::Term;
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
 use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, PreparedRows, Promises, Sites};
+use crate::records::Records;
 pub use crate::witness::StreamNumber;
 use crate::witness::Witnessing;
 
@@ -213,8 +214,8 @@ pub struct Packet {
     pub sent: (Term, Moment),
     #[cbor(n(3), decode_with = "adapter::list")]
     pub destinations: Vec<Destination>,
-    #[cbor(n(4), decode_with = "adapter::list")]
-    pub records: Vec<Record>,
+    #[n(4)]
+    pub records: Records<Record>,
     #[n(5)]
     pub through: StreamNumber,
     #[n(6)]
@@ -651,7 +652,7 @@ mod tests {
                 stream_id: StreamId(0),
                 sent: Default::default(),
                 destinations: holders.iter().map(|&site| Destination { site, after: None, tag: None }).collect(),
-                records: Vec::new(),
+                records: Records::default(),
                 through: StreamNumber(0),
                 marks: Marks::default(),
                 tide: Tick(0),

@@ -250,7 +250,7 @@ impl Leader {
             let records = packet.records.iter().filter_map(|record| record.part_for(&sites, &plan.placement));
             host.outputs.push(Output::send(
                 leader,
-                Body::Packet(Packet { destinations, records: records.collect(), ..*packet }),
+                Body::Packet(Packet { destinations, records: Vec::from_iter(records).into(), ..*packet }),
             ));
         }
     }

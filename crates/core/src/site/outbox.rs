@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use smallvec::SmallVec;
 use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::GarbageCollection;
 use tidemark_wire::message::Progress;
@@ -151,7 +152,18 @@ impl Outbox {
         writes: &mut Vec<RecordWrite>,
     ) -> Option<Record> {
         let number = StreamNumber(self.last.0 + 1);
-        items.retain_mut(|item| self.address(placement, site, item, number));
+        // A busy site's updates are nearly all of the same few fragments, and one of those may have very many holders.
+        let mut seen = SmallVec::<[(Fragment, bool); 8]>::new();
+        let mut owe_holders = |outbox: &mut Self, fragment| match seen.iter().find(|(other, _)| *other == fragment) {
+            Some(&(_, has_holders)) => has_holders,
+            None => {
+                let has_holders = outbox.owe_holders(placement, site, fragment, number);
+                seen.truncate(seen.inline_size() - 1);
+                seen.push((fragment, has_holders));
+                has_holders
+            }
+        };
+        items.retain_mut(|item| self.address(item, number, &mut owe_holders));
         if items.is_empty() {
             return None;
         }
@@ -216,7 +228,12 @@ impl Outbox {
     }
 
     /// Notes who `item` is for, drops the writes that are for nobody, and says whether anything is left.
-    fn address(&mut self, placement: &Placement, site: SiteId, item: &mut Item, number: StreamNumber) -> bool {
+    fn address(
+        &mut self,
+        item: &mut Item,
+        number: StreamNumber,
+        mut owe_holders: impl FnMut(&mut Self, Fragment) -> bool,
+    ) -> bool {
         match item {
             Item::Notice { to, notice, .. } => {
                 for &site in to.iter() {
@@ -230,18 +247,13 @@ impl Outbox {
                 !to.is_empty()
             }
             Item::Update(update) => {
-                let mut previous: Option<(Fragment, bool)> = None;
-                update.writes.retain(|write| {
-                    let fragment = Fragment::of(&write.key);
-                    previous.take_if(|(other, _)| *other != fragment);
-                    previous.get_or_insert_with(|| (fragment, self.owe_holders(placement, site, fragment, number))).1
-                });
-                update.retain_staged(|fragment| self.owe_holders(placement, site, fragment, number));
+                update.writes.retain(|write| owe_holders(self, Fragment::of(&write.key)));
+                update.retain_staged(|fragment| owe_holders(self, fragment));
                 !update.is_empty()
             }
-            Item::Piece { piece, .. } => self.owe_holders(placement, site, piece.fragment(), number),
+            Item::Piece { piece, .. } => owe_holders(self, piece.fragment()),
             Item::Discard { fragments, .. } => {
-                fragments.retain(|&fragment| self.owe_holders(placement, site, fragment, number));
+                fragments.retain(|&fragment| owe_holders(self, fragment));
                 !fragments.is_empty()
             }
         }

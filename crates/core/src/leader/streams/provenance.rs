@@ -7,6 +7,7 @@
 //! Without certificates there are no tags, since anyone can pass for the writer.
 
 use tidemark_base::{Placement, SiteId};
+use tidemark_wire::records::Records;
 use tidemark_wire::stream::{Destination, Packet, Record, Stamp, StreamKey};
 
 use crate::Notary;
@@ -43,8 +44,8 @@ pub(in crate::leader) fn authenticate(
     proven.map(|part| packet.records = part).is_some()
 }
 
-fn part_for(packet: &Packet, site: SiteId, placement: &Placement) -> Vec<Record> {
-    packet.records.iter().filter_map(|record| record.part_for(&[site], placement)).collect()
+fn part_for(packet: &Packet, site: SiteId, placement: &Placement) -> Records<Record> {
+    Vec::from_iter(packet.records.iter().filter_map(|record| record.part_for(&[site], placement))).into()
 }
 
 /// The tag is of the packet that would go to this destination alone, and so covers every field. The records are given back.
@@ -53,8 +54,8 @@ fn tag_of(
     key: StreamKey,
     packet: &Packet,
     destination: Destination,
-    records: Vec<Record>,
-) -> (Stamp, Vec<Record>) {
+    records: Records<Record>,
+) -> (Stamp, Records<Record>) {
     let alone = Packet { destinations: vec![Destination { tag: None, ..destination }], records, ..*packet };
     (Stamp(notary.stamp(&key.0, &encode(&alone))), alone.records)
 }

@@ -7,6 +7,7 @@
 //! nothing for a holder of which there is no news.
 
 mod cursor;
+mod parts;
 mod recent;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
 
 use self::cursor::{Cursor, Milestone};
+use self::parts::Parts;
 pub(in crate::leader) use self::recent::Recent;
 use super::provenance::tag;
 use super::reseed::Reseed;
@@ -289,10 +291,11 @@ impl Sender {
                 groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
             }
         }
+        let mut parts = Parts::default();
         for ((sent, hop, has_room), holders) in groups {
             let Some(leader) = contacts.leader(hop) else { continue };
             let last_early_mark = self.cursors[&holders[0]].early_mark();
-            let Some(mut packet) = self.fill(host, sent, &holders, has_room)? else { continue };
+            let Some(mut packet) = self.fill(host, sent, &holders, has_room.then_some(&mut parts))? else { continue };
             tag(&mut packet, hop, &self.context, contacts);
             if has_room && packet.through < state.outbox.last {
                 has_more = true;
@@ -341,30 +344,29 @@ impl Sender {
         holders.into_iter().map(describe).collect()
     }
 
-    /// Makes the next packet for `holders`, which have all been sent the stream up to `sent`.
+    /// Makes the next packet for `holders`, which have all been sent the stream up to `sent`. Without `parts` it has no records.
     fn fill(
         &mut self,
         host: &Host,
         sent: StreamNumber,
         holders: &[SiteId],
-        has_room: bool,
+        parts: Option<&mut Parts>,
     ) -> Result<Option<Packet>, DiskError> {
         let (state, tuning) = (&host.replica.state, &self.context.tuning);
         let allowed = holders.iter().map(|holder| self.cursors[holder].pace.message_bytes_max(host.now));
         let bytes_max = allowed.fold(tuning.sizes.packet_bytes, usize::min);
         let Some(mut packet) = self.empty_packet(host, sent) else { return Ok(None) };
-        if has_room {
-            for record in self.recent.read(&*host.replica.view.store, sent, state.outbox.last, bytes_max)? {
-                packet.records.extend(record.part_for(holders, self.context.placement()));
-                (packet.through, packet.marks) = (record.number, record.marks);
-            }
+        let mut bytes = 0;
+        if let Some(parts) = parts {
+            let records = self.recent.read(&*host.replica.view.store, sent, state.outbox.last, bytes_max)?;
+            (packet.records, bytes) = parts.of(&records, holders, self.context.placement());
+            records.last().inspect(|last| (packet.through, packet.marks) = (last.number, last.marks));
         }
         if packet.through == state.outbox.last {
             packet.marks = state.frontier.own.marks;
         }
         packet.tenure = state.outbox.tenure_of(packet.through);
         packet.stamp = state.outbox.stamp(&self.context, packet.through, packet.tenure);
-        let bytes = packet.records.iter().map(Record::bytes).sum();
         for site in holders {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
             let after = cursor.note_sent(host.now, &packet, bytes, &state.outbox);
@@ -379,7 +381,7 @@ impl Sender {
             stream_id: host.replica.state.frontier.stream_id?,
             sent: (self.term, host.now),
             destinations: Vec::new(),
-            records: Vec::new(),
+            records: Default::default(),
             through,
             marks: Marks::default(),
             tide: self.tide,
