@@ -19,7 +19,7 @@ use tidemark_value::{SqlError, Timestamp, Type, Value, sqlstate};
 use tokio::time::sleep;
 
 use crate::Backend;
-use crate::looks::next_look;
+use crate::looks::{Lookout, next_look};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A page writes as much as a hundred bookings do, on every node that holds the rows. So a step has one page at a site
@@ -36,11 +36,11 @@ const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2
 pub async fn build_indexes(backend: Arc<dyn Backend>) {
     let (mut load, mut refused_since) = (Load::default(), BTreeMap::new());
     // The parts of which a step has run out of time, as one may with a costly rule. They go on a page at a time.
-    let mut slow = BTreeSet::new();
+    let (mut slow, mut lookout) = (BTreeSet::new(), Lookout::default());
     loop {
         next_look(LOOK_INTERVAL).await;
         load.measure(&*backend);
-        let parts = backend.list(unbuilt_indexes);
+        let parts = lookout.list(backend.view().as_deref(), || backend.list(unbuilt_indexes));
         refused_since.retain(|part, _| parts.contains(part));
         slow.retain(|part| parts.contains(part));
         for part in parts {

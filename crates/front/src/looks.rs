@@ -3,7 +3,8 @@
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use tidemark_base::Access;
+use tidemark_base::{Access, Plan};
+use tidemark_core::{SchemaVersion, View};
 use tidemark_sql::Error;
 
 use crate::Backend;
@@ -24,4 +25,34 @@ pub async fn look_in_background<T: Send + 'static>(
 ) -> Option<T> {
     let backend = backend.clone();
     tokio::task::spawn_blocking(move || backend.read_newest(look)).await.ok()?.map(|(found, _)| found)
+}
+
+/// Looks in the catalog less often once nothing has been found in it, and it has not changed, for some time.
+#[derive(Default)]
+pub struct Lookout {
+    /// What the node had at the last look, if that found nothing.
+    unchanged: Option<(SchemaVersion, Arc<Plan>)>,
+    /// How many looks have been due since that was first so.
+    count: u32,
+}
+
+impl Lookout {
+    const LOOKS_BEFORE_REST: u32 = 40;
+    const LOOKS_PER_REST: u32 = 16;
+
+    /// What `list` finds, or nothing if this look is left out.
+    pub fn list<T>(&mut self, view: Option<&View>, list: impl FnOnce() -> Vec<T>) -> Vec<T> {
+        let is_same = |((schema, plan), view): (&(_, Arc<Plan>), &View)| {
+            view.has_schema_version(schema) && Arc::ptr_eq(plan, view.plan())
+        };
+        self.count =
+            if self.unchanged.as_ref().zip(view).is_some_and(is_same) { self.count.wrapping_add(1) } else { 0 };
+        if self.count > Self::LOOKS_BEFORE_REST && !self.count.is_multiple_of(Self::LOOKS_PER_REST) {
+            return Vec::new();
+        }
+        let found = list();
+        let view = view.filter(|_| found.is_empty());
+        self.unchanged = view.and_then(|view| Some((view.schema_version(view.position())?, view.plan().clone())));
+        found
+    }
 }
