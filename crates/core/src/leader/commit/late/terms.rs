@@ -34,11 +34,20 @@ pub(in crate::leader) struct Terms {
     intended: BTreeMap<Fragment, (IntentClaim, Moment)>,
     /// The date of the last choice for which it has moved fragments unasked.
     moved_for: Option<Position>,
+    /// The choice and the terms that the last review found to match.
+    matched: Option<(Position, Arc<BTreeMap<Fragment, LateFragment>>)>,
 }
 
 impl Terms {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, repeat_at: Moment(0), new_indexes: BTreeMap::new(), intended: BTreeMap::new(), moved_for: None }
+        Self {
+            context,
+            repeat_at: Moment(0),
+            new_indexes: BTreeMap::new(),
+            intended: BTreeMap::new(),
+            moved_for: None,
+            matched: None,
+        }
     }
 
     pub fn wants_late_lane(&self, frontier: &Frontier) -> bool {
@@ -97,8 +106,17 @@ impl Terms {
             pending.release_intent(&mut claim);
         }
         let mut has_changed = pending.frontier.own.late.len() > late_count;
-        for (&fragment, late) in pending.frontier.own.late.clone().iter() {
-            let notice = match self.chosen(&pending.frontier, fragment) {
+        let (made, terms) = (pending.frontier.choice.made, &pending.frontier.own.late);
+        if !is_repeating && self.matched.as_ref().is_some_and(|it| it.0 == made && Arc::ptr_eq(&it.1, terms)) {
+            return has_changed;
+        }
+        let terms = terms.clone();
+        self.matched = Some((made, terms.clone()))
+            .filter(|_| self.new_indexes.is_empty() && pending.frontier.suspended.is_empty());
+        for (&fragment, late) in terms.iter() {
+            let chosen = self.chosen(&pending.frontier, fragment);
+            self.matched.take_if(|_| chosen.as_ref() != Some(&late.summary));
+            let notice = match chosen {
                 _ if leases.holds_terms_of(fragment) => continue,
                 _ if late.missing.is_empty() && self.has_suspended_peer(&pending.frontier, fragment) => continue,
                 // Holders have been told that nothing is written before `from`, which a grant may have put ahead.

@@ -12,6 +12,8 @@ use crate::site::Frontier;
 
 /// About this many commits are looked at for each report.
 const SAMPLES: u32 = 200;
+/// The choice goes by all sites' reports together. So among very many, each looks at its part of this, or at a fifth of the usual.
+const SAMPLES_IN_ALL: u32 = 3200;
 /// A transaction with more reads or writes than this is left out. It is too long for a lane to make it quick.
 const ROWS_MAX: usize = 256;
 /// Bounds each of a report's lists.
@@ -90,7 +92,8 @@ impl Sampler {
             return None;
         }
         self.report_at = now + self.context.tuning.clocks.choice_interval;
-        self.stride = (std::mem::take(&mut self.commits) / SAMPLES).max(1);
+        let samples = (SAMPLES_IN_ALL / self.context.placement().site_count() as u32).clamp(SAMPLES / 5, SAMPLES);
+        self.stride = (std::mem::take(&mut self.commits) / samples).max(1);
         self.counted.clear();
         let traffic = Traffic { choice: choice.made, ..std::mem::take(&mut self.traffic) };
         (!traffic.shapes.is_empty()).then_some(traffic)
