@@ -10,7 +10,7 @@ use crate::{Consensus, LogWrite};
 /// In halves of a heartbeat: when the writes are made if the node is awake, and when it wakes for that. A heartbeat comes in between.
 pub(crate) const WAITS: [u32; 2] = [2, 5];
 /// A member that is catching up fills these at once, and so is not slowed.
-const ENTRIES_MAX: usize = 32;
+pub(crate) const ENTRIES_MAX: usize = 32;
 const BYTES_MAX: usize = 64 << 10;
 
 /// The writes that have been given out, and that the caller need not have begun.

@@ -293,10 +293,15 @@ impl Consensus {
     }
 
     pub fn wake_at(&self) -> Moment {
+        self.urgent_wake_at().min(self.notice_at())
+    }
+
+    /// The same, but for telling of commits those members that do not wait for them.
+    pub fn urgent_wake_at(&self) -> Moment {
         if self.raft.has_ready() || !self.outbox.is_empty() {
             return Moment(0);
         }
-        let thrift_at = self.release_at().min(self.lazy_writes_due_at());
+        let thrift_at = self.hedge_at().min(self.lazy_writes_due_at());
         self.beat.wake_at().min(self.campaign_at.unwrap_or(Moment::MAX)).min(thrift_at)
     }
 

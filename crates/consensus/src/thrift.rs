@@ -13,13 +13,14 @@
 //! See `journal/thrifty-quorum.md`.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 use tidemark_base::Moment;
 
-use crate::lazy_write::WAITS;
+use crate::lazy_write::{ENTRIES_MAX, WAITS};
 use crate::wire::Message;
 use crate::{Config, Consensus, EntryId, Envelope, LogIndex, Output, Term};
 
@@ -194,9 +195,26 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn release_at(&self) -> Moment {
+    /// Changes [`Config::thrift`]. Where every thread waits long for a processor, a late acknowledgement shows no slow disk.
+    pub fn set_thrift(&mut self, thrift: Duration) {
+        self.config.thrift = thrift;
+    }
+
+    /// Whether all that this leader has proposed is committed, and no member that it reaches is catching up.
+    pub fn awaits_no_member(&self) -> bool {
+        let is_catching_up = |member| {
+            let is_behind = self.matched(member) + 2 * ENTRIES_MAX as u64 <= self.raft.raft.raft_log.committed;
+            is_behind && self.members.is_reachable(self.now, member)
+        };
+        self.first_uncommitted().is_none() && !self.members.others().any(is_catching_up)
+    }
+
+    pub(crate) fn hedge_at(&self) -> Moment {
         let committed = self.raft.raft.raft_log.committed;
-        let of = |follower: &Follower| follower.hedge_at(committed).min(follower.notice_at.unwrap_or(Moment::MAX));
-        self.thrift.followers.iter().map(of).min().unwrap_or(Moment::MAX)
+        self.thrift.followers.iter().map(|it| it.hedge_at(committed)).min().unwrap_or(Moment::MAX)
+    }
+
+    pub(crate) fn notice_at(&self) -> Moment {
+        self.thrift.followers.iter().filter_map(|it| it.notice_at).min().unwrap_or(Moment::MAX)
     }
 }

@@ -172,6 +172,14 @@ pub struct Load {
     pub is_thread_busy: bool,
     /// Clients are waiting for the machine's cores. Fewer and larger log entries then save more time than they cost.
     pub is_crowded: bool,
+    /// How long a leader among many sites should gather its work for, so that the machine keeps up. It is zero while that does anyway.
+    pub cycle: Duration,
+}
+
+impl Load {
+    pub(crate) fn is_short_of_cores(self) -> bool {
+        self.is_crowded || !self.cycle.is_zero()
+    }
 }
 
 /// Which inputs can wait for a wake-up that comes anyway. A driver may ignore this: it only saves work.
@@ -187,6 +195,10 @@ pub struct Patience {
     pub other_sites: Duration,
     /// Whether no client would wait while those are dealt with sooner, in a turn that has come for another reason.
     pub is_quiet: bool,
+    /// When the next of a resting leader's cycles begins. All that has come by then should be passed in before it is polled.
+    pub cycle_ends: Option<Moment>,
+    /// Whether every input can wait for that.
+    pub is_deaf: bool,
 }
 
 pub enum Output {

@@ -15,7 +15,7 @@ use tokio::sync::{oneshot, watch};
 use crate::background::BackgroundPool;
 use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
-use crate::load::LoadMeter;
+use crate::load::{LoadMeter, Waits};
 use crate::mailbox::{Event, Mailbox, NextTurn};
 use crate::peer::{Arrival, Injector, Network, Switchboard, Urgency};
 use crate::poller::Token;
@@ -68,6 +68,10 @@ struct Buffers {
 pub struct Sleep {
     since: Moment,
     pub length: Duration,
+    /// Whether nothing but the time ends it.
+    pub is_deaf: bool,
+    /// If it lasts until then, other sites are read before the turn, and not in another after it.
+    round_at: Moment,
 }
 
 /// The snapshot that the node last asked for.
@@ -156,16 +160,22 @@ impl Driver {
         let since = clock::now();
         let length = self.services.mailbox.fall_asleep(since, at, patience);
         self.end_turn(since, since + length);
-        Sleep { since, length }
+        let round_at = patience.cycle_ends.unwrap_or(if patience.is_quiet { at } else { Moment::MAX });
+        Sleep { since, length, is_deaf: patience.is_deaf, round_at }
     }
 
-    pub fn wake(&mut self, Sleep { since, length }: Sleep, woke_at: Moment, ready: &mut Vec<Token>) {
+    pub fn wake(&mut self, Sleep { since, length, round_at, .. }: Sleep, woke_at: Moment, ready: &mut Vec<Token>) {
         self.services.mailbox.note_awake();
         self.services.recorder.oversleep.note(woke_at.since(since + length));
-        if let Some(load) = self.load.note_sleep(since, clock::now(), || self.services.recorder.usual_client_wait()) {
+        let recorder = &self.services.recorder;
+        let waits = || Waits { of_clients: recorder.usual_client_wait(), of_core: recorder.usual_core_wait() };
+        if let Some(load) = self.load.note_sleep(since, clock::now(), waits) {
             self.handle(Input::Load(load));
         }
         self.services.network.note_ready(ready);
+        if woke_at >= round_at {
+            self.services.network.begin_round(woke_at);
+        }
         self.services.network.receive(&mut self.buffers.arrivals);
         self.services.recorder.turn.start(clock::now().min(since + length));
     }

@@ -8,6 +8,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -42,7 +43,12 @@ impl Helm {
         loop {
             let sleep = driver.take_own_turn();
             let woke_at = MutexGuard::unlocked(&mut driver, || {
-                self.poller.wait(sleep.length, &mut ready).expect("a poller that has worked once goes on working");
+                let (deaf, listening) = match sleep.is_deaf {
+                    true => (sleep.length, Duration::ZERO),
+                    false => (Duration::ZERO, sleep.length),
+                };
+                std::thread::sleep(deaf);
+                self.poller.wait(listening, &mut ready).expect("a poller that has worked once goes on working");
                 clock::now()
             });
             driver.wake(sleep, woke_at, &mut ready);

@@ -14,6 +14,21 @@ const BUSY_SHARES: [f32; 2] = [0.7, 0.45];
 const CROWDED_BUSY_SHARES: [f32; 2] = [0.9, 0.7];
 /// The same for how long tasks wait for a client thread. With cores to spare, that is a tenth of a millisecond.
 const CROWDED_WAITS: [Duration; 2] = [Duration::from_millis(2), Duration::from_micros(500)];
+/// A leader's cycle lasts this many times as long as its thread usually waits for a core. The slowest writes wait about that
+/// long for cores in any case. Longer cycles leave more cores free, so this settles. See `journal/cycles.md`.
+const WAITS_PER_CYCLE: u32 = 24;
+/// The shortest cycle that is worth beginning, and worth keeping.
+const CYCLES_MIN: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(5)];
+/// Half a heartbeat. Longer ones would make other sites take this one's lines for slow.
+const CYCLE_MAX: Duration = Duration::from_millis(25);
+
+/// How long it has lately taken, as a rule...
+pub struct Waits {
+    /// ...for a task to get a client thread...
+    pub of_clients: Duration,
+    /// ...and for the core thread to get a core.
+    pub of_core: Duration,
+}
 
 pub struct LoadMeter {
     load: Load,
@@ -31,20 +46,27 @@ impl LoadMeter {
     }
 
     /// The thread has been asleep from `since` until `now`. Returns the load if that has changed.
-    pub fn note_sleep(&mut self, since: Moment, now: Moment, client_wait: impl FnOnce() -> Duration) -> Option<Load> {
+    pub fn note_sleep(&mut self, since: Moment, now: Moment, waits: impl FnOnce() -> Waits) -> Option<Load> {
         self.asleep += now.since(since);
         let length = now.since(self.began);
         if length < WINDOW {
             return None;
         }
         let awake = length.saturating_sub(std::mem::take(&mut self.asleep));
+        let waits = waits();
         let shares = if self.load.is_crowded { CROWDED_BUSY_SHARES } else { BUSY_SHARES };
         let load = Load {
             is_thread_busy: awake >= length.mul_f32(shares[usize::from(self.load.is_thread_busy)]),
-            is_crowded: client_wait() >= CROWDED_WAITS[usize::from(self.load.is_crowded)],
+            is_crowded: waits.of_clients >= CROWDED_WAITS[usize::from(self.load.is_crowded)],
+            cycle: self.cycle(waits.of_core),
         };
         self.began = now;
         (std::mem::replace(&mut self.load, load) != load).then_some(load)
+    }
+
+    fn cycle(&self, wait: Duration) -> Duration {
+        let cycle = Duration::from_millis((wait * WAITS_PER_CYCLE).as_millis() as u64).min(CYCLE_MAX);
+        if cycle >= CYCLES_MIN[usize::from(!self.load.cycle.is_zero())] { cycle } else { Duration::ZERO }
     }
 }
 
@@ -60,8 +82,28 @@ mod tests {
         {
             let since = now + WINDOW * percent / 100;
             now = now + WINDOW;
-            meter.note_sleep(since, now, || Duration::from_micros(wait_micros));
-            assert_eq!(meter.load(), Load { is_thread_busy: expected, is_crowded: expected }, "{percent}%");
+            meter.note_sleep(since, now, || Waits {
+                of_clients: Duration::from_micros(wait_micros),
+                of_core: Duration::ZERO,
+            });
+            assert_eq!(
+                meter.load(),
+                Load { is_thread_busy: expected, is_crowded: expected, cycle: Duration::ZERO },
+                "{percent}%"
+            );
         }
+    }
+
+    #[test]
+    fn cycles_grow_with_the_wait_for_a_core_and_end_later_than_they_began() {
+        let (mut meter, mut now) = (LoadMeter::new(Moment(0)), Moment(0));
+        let cycles = [250, 400, 250, 800, 5000, 100].map(|micros| {
+            let since = now;
+            now = now + WINDOW;
+            let of_core = Duration::from_micros(micros);
+            meter.note_sleep(since, now, || Waits { of_clients: Duration::ZERO, of_core });
+            meter.load().cycle.as_millis()
+        });
+        assert_eq!(cycles, [0, 9, 6, 19, 25, 0]);
     }
 }

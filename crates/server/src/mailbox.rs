@@ -175,8 +175,8 @@ impl Mailbox {
     pub fn fall_asleep(&self, now: Moment, wake_at: Moment, patience: Patience) -> Duration {
         let mut state = self.state.lock();
         state.patience = patience;
-        let until = state.due().min(wake_at);
-        state.asleep_until = (until > now).then_some(until);
+        let until = if patience.is_deaf { wake_at } else { state.due().min(wake_at) };
+        state.asleep_until = (until > now && !patience.is_deaf).then_some(until);
         until.since(now)
     }
 

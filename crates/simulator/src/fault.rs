@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Fragment, NodeId, SiteId, Tick};
-use tidemark_core::{Input, Node, Outcome, Setup, Term, Tuning, WriteKind};
+use tidemark_core::{Input, Load, Node, Outcome, Setup, Term, Tuning, WriteKind};
 
 use crate::check::Violation;
 use crate::clock::{Clock, EPOCH};
@@ -250,6 +250,7 @@ impl Simulation {
         }
         let disk = &self.machine(node).disk;
         let mut inputs = vec![Input::FreeSpace(disk.free_bytes())];
+        inputs.push(Input::Load(Load { cycle: self.mix.cycle, ..Load::default() }));
         inputs.extend(disk.set_aside.iter().map(SetAside::input));
         for input in inputs {
             let (now, process) = (self.now, self.process(node));

@@ -49,6 +49,8 @@ pub struct Mix {
     pub batching: f64,
     /// The chance that old versions are collected after a batch.
     pub collection: f64,
+    /// See [`tidemark_core::Load::cycle`].
+    pub cycle: Duration,
 }
 
 /// Some states need several unlikely things at once. A share of the seeds is spent on arranging those.
@@ -92,6 +94,7 @@ impl Mix {
             apply_time: Duration::from_micros(200),
             batching: 0.5,
             collection: 0.02,
+            cycle: Duration::ZERO,
         }
     }
 
@@ -356,11 +359,16 @@ impl Mix {
             apply_time: Duration::from_micros(dice.pick(&[50, 500, 8000])),
             batching: dice.pick(&[0.0, 0.3, 1.0]),
             collection: dice.pick(&[0.005, 0.03, 0.2]),
+            cycle: Duration::ZERO,
             plan: Arc::new(plan),
             earlier_plans: Vec::new(),
             change_gap_max: Duration::ZERO,
             departure: None,
         };
+        // No draw is spent on this, so that every earlier seed keeps its faults.
+        if sites >= mix.tuning.clocks.many_sites && mix.batching == 1.0 {
+            mix.cycle = Duration::from_millis(20);
+        }
         match theme {
             Theme::Anything => {}
             Theme::Outages => mix.arrange_outages(dice),

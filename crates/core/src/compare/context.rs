@@ -18,6 +18,8 @@ pub(crate) struct NodeState<'a> {
     pub id: NodeId,
     pub is_serving: bool,
     pub is_leading: bool,
+    /// Whether its machine is short of CPU.
+    pub is_crowded: bool,
     /// What the store is known to hold.
     pub view: &'a Arc<View>,
     /// As of the last entry applied, which the store may not have reached. The store is never ahead of it.

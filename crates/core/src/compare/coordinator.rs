@@ -17,6 +17,8 @@ use super::{Effect, NodeState, QuestionIds};
 
 /// Even a step that finds no row takes some messages and a seek.
 const STEP_COST_MIN: u64 = 250;
+/// Rows count this many times while the machine is short of CPU. A node with 43 million still ends a pass within a day.
+const CROWDED_COST: u64 = 8;
 /// How often the members are told how far a pass has got, and reminded of a dispute or of an overdue pass.
 /// The message may be lost, or a member may restart.
 const STANDING_INTERVAL: Duration = Duration::from_secs(5);
@@ -231,7 +233,7 @@ impl Pass {
             }
             if self.request.is_none() {
                 let pace = node.context().tuning.upkeep.compare_rows_per_second;
-                let cost = outcome.cost.max(STEP_COST_MIN);
+                let cost = outcome.cost.max(STEP_COST_MIN) * if node.is_crowded { CROWDED_COST } else { 1 };
                 self.rest_until = node.now + Duration::from_micros(cost.saturating_mul(1_000_000) / pace);
             }
         }

@@ -18,6 +18,7 @@ mod host;
 mod intending;
 mod intents;
 mod outages;
+mod pace;
 mod pending;
 mod receive;
 mod streams;
@@ -95,6 +96,8 @@ pub(crate) struct Leader {
     deduplicator: Deduplicator,
     beat_at: Moment,
     collected_at: Moment,
+    /// Whether the last poll, and the last publishing, left work that goes a step at a time.
+    has_steps_left: [bool; 2],
     wake_at: Moment,
 }
 
@@ -151,6 +154,7 @@ impl Leader {
             deduplicator: Deduplicator::default(),
             beat_at: now,
             collected_at: now,
+            has_steps_left: [false; 2],
             wake_at: now,
         }
     }
@@ -360,6 +364,7 @@ impl Leader {
         self.pending.note_stored(host.replica.stored);
         self.pending.cadence.is_loaded =
             host.is_thread_busy || host.entry_interval > self.context.tuning.clocks.entry_interval;
+        self.pending.cadence.is_in_cycles = host.is_in_cycles;
         if !host.can_propose {
             self.wake_at = Moment::MAX;
             return Ok(None);
@@ -411,6 +416,7 @@ impl Leader {
             self.clocks.late.as_ref().map(|late| late.wake_at(now, host.time, self.scheduler.first_late_tick()));
         let clock_at = late_at.map_or(early_at, |late_at| late_at.min(early_at));
         self.wake_at = work_at.min(self.pending.seal_at(host.entry_interval)).min(clock_at).min(self.unshelve_at);
+        self.has_steps_left[0] = is_staging || is_installing;
         if is_staging || is_installing {
             // The next step waits for the store, whose reports do not wake the node.
             self.wake_at = self.wake_at.min(now + self.context.tuning.clocks.entry_interval);
@@ -429,24 +435,6 @@ impl Leader {
             return false;
         }
         self.pending.is_full(&self.context.tuning)
-    }
-
-    /// Whether so many clients write that their entries wait for company. The site then saves what work it can.
-    pub fn is_gathering(&self) -> bool {
-        self.pending.cadence.is_gathering()
-    }
-
-    /// Whether entries come at their own pace, so that other sites' messages lose little by waiting for company.
-    /// With one lane, a transaction that waits is part of a chain of sites, and each would add its delay.
-    pub fn has_steady_entries(&self) -> bool {
-        let is_in_chain = self.clocks.late.is_none() && self.scheduler.open_count() > 0;
-        self.pending.cadence.is_steady() && !is_in_chain && !self.scheduler.has_crowded_row()
-    }
-
-    /// How long other sites' messages can wait for company while few clients write.
-    pub fn patience_for_sites(&self) -> Duration {
-        let late = self.clocks.late.as_ref().filter(|_| self.clocks.alternating.is_some());
-        late.map(|late| self.contacts.patience(late.phases.length())).unwrap_or_default()
     }
 
     pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
@@ -498,6 +486,7 @@ impl Leader {
         }
         self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
         let has_more = self.sender.send(host, &mut self.contacts, is_beat)?;
+        self.has_steps_left[1] = has_more;
         // Under load that is more recent than what the members' heartbeats show.
         host.majority_at = host.majority_at.max(self.pending.backed_at);
         let (now, replica) = (host.now, host.replica);

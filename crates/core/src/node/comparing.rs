@@ -34,8 +34,8 @@ impl Node {
 
     pub(super) fn comparison_status(&self, now: Moment) -> ComparisonStatus {
         let (is_serving, is_leading) = (self.is_serving(), self.leader.is_some());
-        let (view, site) = (&self.replica.view, &self.replica.state);
-        self.comparison.status(NodeState { now, id: self.id, is_serving, is_leading, view, site })
+        let (view, site, is_crowded) = (&self.replica.view, &self.replica.state, self.load.is_short_of_cores());
+        self.comparison.status(NodeState { now, id: self.id, is_serving, is_leading, is_crowded, view, site })
     }
 
     /// Lets the comparison act, and carries out what it asks for.
@@ -45,8 +45,8 @@ impl Node {
         act: impl FnOnce(&mut Comparison, NodeState, &mut Vec<Effect>) -> T,
     ) -> Result<T, DiskError> {
         let (is_serving, is_leading, mut effects) = (self.is_serving(), self.leader.is_some(), Vec::new());
-        let (view, site) = (&self.replica.view, &self.replica.state);
-        let node = NodeState { now, id: self.id, is_serving, is_leading, view, site };
+        let (view, site, is_crowded) = (&self.replica.view, &self.replica.state, self.load.is_short_of_cores());
+        let node = NodeState { now, id: self.id, is_serving, is_leading, is_crowded, view, site };
         let result = act(&mut self.comparison, node, &mut effects);
         self.has_news_for_leader |= !effects.is_empty();
         for effect in effects {

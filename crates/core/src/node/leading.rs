@@ -155,7 +155,7 @@ impl Node {
         }
         let leader = self.leader.as_mut().expect("it has just been polled");
         // A lone client may go on to read at another node, so all hear of its commit at once.
-        let awaited = match leader.is_gathering() {
+        let awaited = match leader.is_gathering() || !self.load.cycle.is_zero() {
             true => events.iter().map(awaited_by).fold(MemberSet::default(), MemberSet::union),
             false => MemberSet::ALL,
         };
@@ -168,7 +168,7 @@ impl Node {
     }
 
     pub(super) fn with_leader<T>(&mut self, now: Moment, act: impl FnOnce(&mut Leader, &mut Host) -> T) -> Option<T> {
-        let entry_interval = self.entry_interval();
+        let (entry_interval, is_in_cycles) = (self.entry_interval(), self.cycle_ends().is_some());
         let leader = self.leader.as_mut()?;
         let mut host = Host {
             now,
@@ -183,6 +183,7 @@ impl Node {
             is_disk_full: !self.consensus.majority_has_space(),
             is_cleared: self.awaited.is_none(),
             is_thread_busy: self.load.is_thread_busy,
+            is_in_cycles,
             entry_interval,
             outputs: &mut self.outbox,
         };

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId};
 use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
-use tidemark_wire::message::{Body, GatewayMessage};
+use tidemark_wire::message::{Body, GatewayMessage, Ping};
+use tidemark_wire::stream::Item;
 
 use super::Node;
 use crate::gateway::refuse;
@@ -71,21 +72,16 @@ impl Node {
             }
             Body::Compare(message) => self.handle_compare(now, from, message)?,
             Body::Forwarding(message) => self.handle_forwarding(now, from, message),
-            Body::Ping(ping) => {
-                match ping.is_time_provisional {
-                    Some(true) => self.time.hear_wall(now, ping.wall, self.replica.state.frontier.present().tick),
-                    _ => self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2),
-                }
-                if self.with_leader(now, |leader, host| leader.handle_ping(host, from, &ping)).transpose()?.is_none() {
-                    self.stand_in_for_leader(now, from, &ping);
-                }
-            }
+            Body::Ping(ping) => self.handle_ping(now, from, &ping)?,
             Body::StandIn { term, echo, doubt } => {
                 let leader = self.leader.as_mut().filter(|leader| leader.term() == term);
                 leader.into_iter().for_each(|leader| leader.handle_stand_in(now, from.site, echo, doubt));
             }
             Body::Packet(packet) => {
+                let mut items = packet.records.iter().flat_map(|record| &record.items);
+                let has_notices = items.any(|item| !matches!(item, Item::Update(_)));
                 self.with_leader(now, |leader, host| leader.handle_packet(host, from.site, packet));
+                self.note_news_of_site(has_notices);
             }
             Body::Traffic(traffic) => {
                 self.with_leader(now, |leader, host| leader.handle_traffic(host, from, traffic));
@@ -101,6 +97,18 @@ impl Node {
                 self.with_leader(now, |leader, host| leader.handle_reseed(host, from.site, chunk)).transpose()?;
             }
         }
+        Ok(())
+    }
+
+    fn handle_ping(&mut self, now: Moment, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
+        match ping.is_time_provisional {
+            Some(true) => self.time.hear_wall(now, ping.wall, self.replica.state.frontier.present().tick),
+            _ => self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2),
+        }
+        if self.with_leader(now, |leader, host| leader.handle_ping(host, from, ping)).transpose()?.is_none() {
+            self.stand_in_for_leader(now, from, ping);
+        }
+        self.note_news_of_site(ping.lanes.is_some());
         Ok(())
     }
 

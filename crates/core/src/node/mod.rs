@@ -10,6 +10,7 @@ mod forwarding;
 mod leading;
 mod messages;
 mod pulse;
+mod resting;
 mod standing_in;
 
 use std::collections::BTreeMap;
@@ -72,6 +73,8 @@ pub struct Node {
     leader: Option<Leader>,
     /// Whether anything has happened that the leader must be polled for. See [`dozing`].
     has_news_for_leader: bool,
+    /// Whether anything has come that it may have to answer.
+    has_news_of_sites: bool,
     /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
     led_term: Term,
     /// Requests that came between the election and then.
@@ -86,6 +89,9 @@ pub struct Node {
     /// The last index in the log, and when it came.
     last_entry: (u64, Moment),
     load: Load,
+    /// See [`resting`].
+    cycle_ends: Moment,
+    is_resting: bool,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -124,6 +130,7 @@ impl Node {
             awaited: Some(Vec::new()),
             leader: None,
             has_news_for_leader: true,
+            has_news_of_sites: false,
             led_term: Term(0),
             early_messages: Vec::new(),
             ran_at: setup.now,
@@ -131,6 +138,8 @@ impl Node {
             led_at: None,
             last_entry: (0, Moment(0)),
             load: Load::default(),
+            cycle_ends: Moment(0),
+            is_resting: false,
             outbox: Vec::new(),
         };
         node.check_store(damage.map_or(Ok(()), Err))?;
@@ -199,7 +208,10 @@ impl Node {
             Input::StoreSetAside => drop(self.storage.set_aside.insert(Part::Store)),
             Input::BackupNeeds(entry) => self.storage.backup_needs = entry,
             Input::WallClock(wall) => self.time.follow_wall(now, wall),
-            Input::Load(load) => self.load = load,
+            Input::Load(load) => {
+                self.load = load;
+                self.consensus.set_thrift(self.context.tuning.clocks.entry_interval.max(load.cycle * 2 / 3));
+            }
             Input::HandOver => self.consensus.hand_over(),
             Input::Stop => self.consensus.stop(now),
         }
@@ -230,8 +242,11 @@ impl Node {
         self.start_leading(now);
         self.leader.iter_mut().for_each(Leader::log_conduct);
         self.has_news_for_leader |= self.is_leader_due(now);
-        if self.has_news_for_leader {
+        self.is_resting = self.goes_on_resting(now);
+        if self.has_news_for_leader && !self.is_resting {
             self.hand_over_if_cut_off(now);
+        }
+        if (self.has_news_for_leader || self.has_news_of_sites) && !self.is_resting {
             self.review_detours(now);
         }
         self.poll_forwarding(now);
@@ -240,7 +255,7 @@ impl Node {
             self.send_to_leader(now, message);
         }
         self.poll_comparison(now)?;
-        if self.has_news_for_leader {
+        if self.has_news_for_leader && !self.is_resting {
             let led = self.lead(now);
             self.check_store(led)?;
         }
@@ -259,7 +274,9 @@ impl Node {
         let first_output = outputs.len();
         let applied = self.replica.state.applied;
         self.apply(now, outputs)?;
-        if std::mem::take(&mut self.has_news_for_leader) || self.replica.state.applied != applied {
+        let has_news = !self.is_resting
+            && std::mem::take(&mut self.has_news_for_leader) | std::mem::take(&mut self.has_news_of_sites);
+        if has_news || self.replica.state.applied != applied {
             let published = self.with_leader(now, Leader::publish).transpose();
             self.check_store(published.map(drop))?;
         }
@@ -317,20 +334,29 @@ impl Node {
             return Moment(0);
         }
         let leader = self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at);
-        self.consensus.wake_at().min(leader).min(self.comparison.wake_at()).min(self.inbound.wake_at())
+        let others = leader.min(self.comparison.wake_at()).min(self.inbound.wake_at());
+        match self.cycle_ends() {
+            Some(end) => end.min(self.consensus.urgent_wake_at()),
+            None => others.min(self.consensus.wake_at()),
+        }
     }
 
     /// It holds until the next poll.
     pub fn patience(&self) -> Patience {
         // The leader closes its next entry up to an interval after the last. With less than the usual time to spare, some
         // requests would miss it. So they gather only on a crowded machine.
-        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
+        let interval = self.entry_interval().max(self.load.cycle);
+        let submit_by = self.last_entry.1 + interval.saturating_sub(self.context.tuning.clocks.entry_interval) / 2;
         let (sync_can_wait, log_can_wait) = (!self.consensus.is_sync_awaited(), self.consensus.can_writes_wait());
         let usual = Patience { submit_by, sync_can_wait, log_can_wait, ..Patience::default() };
+        if let Some(end) = self.cycle_ends() {
+            let (other_sites, is_deaf) = (self.load.cycle * 3 / 2, self.consensus.awaits_no_member());
+            return Patience { submit_by: end, other_sites, cycle_ends: Some(end), is_deaf, ..usual };
+        }
         let leader = self.leader.as_ref().filter(|_| self.consensus.can_propose());
         let other_sites = leader.map(Leader::patience_for_sites).unwrap_or_default();
         match leader.is_some_and(Leader::has_steady_entries) {
-            true => Patience { other_sites: self.context.tuning.clocks.entry_interval, ..usual },
+            true => Patience { other_sites: self.context.tuning.clocks.entry_interval.max(other_sites / 2), ..usual },
             false => Patience { other_sites, is_quiet: self.consensus.first_uncommitted().is_none(), ..usual },
         }
     }

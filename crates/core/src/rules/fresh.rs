@@ -103,6 +103,11 @@ pub(crate) fn awaits_holder(cover: &Cover, own: &Promises, write: Write, holder:
         || (is_ahead || is_vouched_for) && !own.late.contains_key(&write.fragment)
 }
 
+/// Whether [`awaits_holder`] can hold of a write to `fragment`, for any holder at all.
+pub(crate) fn may_await_holders(cover: &Cover, own: &Promises, fragment: Fragment) -> bool {
+    !cover.unawaited.contains(&fragment.table.layout) || !own.late.contains_key(&fragment)
+}
+
 /// Any other write to `fragment` must wait for all holders if it changes one of these. Witnesses vouch for the late lane's.
 pub(crate) fn awaited_summaries<'a>(
     cover: &'a Cover,

@@ -200,7 +200,7 @@ impl Network {
     pub fn flush_with(&mut self, now: Moment, patience: Patience, mut dial: impl FnMut(NodeId)) {
         self.sockets.set_patience(patience.other_sites);
         if self.sockets.has_rounds() {
-            self.flush_links(now, patience.is_quiet, &mut dial);
+            self.flush_links(now, patience.is_quiet || patience.cycle_ends.is_some(), &mut dial);
         }
         if self.sockets.begin_round(now, patience.is_quiet, &mut self.ready) || !self.sockets.has_rounds() {
             self.flush_links(now, true, dial);
@@ -286,6 +286,11 @@ impl Network {
     pub fn note_ready(&mut self, ready: &mut Vec<Token>) {
         self.ready.append(ready);
         self.sockets.complete(&mut self.ready);
+    }
+
+    /// Has the next [`Network::receive`] take what other sites have sent, unless the last round has only just been.
+    pub fn begin_round(&mut self, now: Moment) {
+        self.sockets.begin_round(now, true, &mut self.ready);
     }
 
     #[cfg(test)]

@@ -19,6 +19,8 @@ pub struct ThreadTimes {
     pub running: Duration,
     /// Ready to run, but with no core free.
     pub waiting: Duration,
+    /// How often it has got a core.
+    pub runs: u64,
 }
 
 /// The time for which the host has kept this virtual machine's cores from running, summed over the cores.
@@ -35,7 +37,7 @@ impl ThreadClock {
     pub fn read(&self) -> ThreadTimes {
         let numbers = self.0.as_ref().map(first_numbers).unwrap_or_default();
         let nanos = |place| Duration::from_nanos(numbers.get(place).copied().unwrap_or(0));
-        ThreadTimes { running: nanos(0), waiting: nanos(1) }
+        ThreadTimes { running: nanos(0), waiting: nanos(1), runs: numbers.get(2).copied().unwrap_or(0) }
     }
 }
 
@@ -43,7 +45,11 @@ impl ThreadTimes {
     /// What has been added since `last`, which this then replaces.
     pub fn since_last(self, last: &mut Self) -> Self {
         let last = std::mem::replace(last, self);
-        Self { running: self.running.saturating_sub(last.running), waiting: self.waiting.saturating_sub(last.waiting) }
+        Self {
+            running: self.running.saturating_sub(last.running),
+            waiting: self.waiting.saturating_sub(last.waiting),
+            runs: self.runs.saturating_sub(last.runs),
+        }
     }
 }
 

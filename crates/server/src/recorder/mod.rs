@@ -136,6 +136,16 @@ impl Recorder {
         waits.get(waits.len() / 2).copied().unwrap_or_default()
     }
 
+    /// How long the core thread has waited for a core each time that it needed one, in the last second. The worst two samples do not
+    /// count, since a stall is over by the time that anything could allow for it.
+    pub fn usual_core_wait(&self) -> Duration {
+        let mut times: Vec<_> = self.samples.lock().iter().rev().take(20).map(|sample| sample.core).collect();
+        times.sort_unstable_by_key(|it| it.waiting);
+        times.truncate(times.len().saturating_sub(2));
+        let runs: u64 = times.iter().map(|it| it.runs).sum();
+        times.iter().map(|it| it.waiting).sum::<Duration>() / runs.max(1) as u32
+    }
+
     fn take_pulse(&self) -> Pulse {
         let (latest, worst) = &mut *self.pulses.lock();
         worst.take().unwrap_or_else(|| latest.clone())

@@ -2,6 +2,7 @@
 //!
 //! A tide would have to visit them all. Unless a script says otherwise, `slots` are late and `berths` are early.
 
+mod cycles;
 mod detours;
 mod outages;
 mod own_links;

@@ -81,6 +81,10 @@ impl Admission {
         self.cut_short = Some((now, runs));
     }
 
+    pub fn was_cut_short(&self) -> bool {
+        self.cut_short.is_some()
+    }
+
     /// Whether the thread is busy enough that it pays to have others do its cold reads.
     pub fn is_busy(&self, waiting: usize) -> bool {
         waiting >= self.shed_from && self.pace * waiting as u32 > self.work_max / 6

@@ -291,6 +291,10 @@ impl LongRuns {
         self.wary_until = now + WARY_FOR;
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.transactions.is_empty()
+    }
+
     pub fn contains(&self, id: TransactionId) -> bool {
         self.transactions.contains_key(&id)
     }

@@ -36,6 +36,10 @@ impl Prefetch {
         self.queue.len()
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.jobs == 0 && self.queue.is_empty()
+    }
+
     pub fn push(&mut self, id: TransactionId, program: Bytes) {
         self.queue.insert(id.0, program);
     }

@@ -115,6 +115,20 @@ impl Scheduler {
         self.leases.lockers().any(|locker| self.row_queues.is_awaited(locker))
     }
 
+    /// Whether no block waits for its next step, and no other thread's run for its result to be taken.
+    pub fn may_rest(&self) -> bool {
+        self.leases.lockers().next().is_none()
+            && !self.windows.has_passes()
+            && self.prefetch.is_idle()
+            && self.execution.long.is_idle()
+            && !self.admission.was_cut_short()
+    }
+
+    /// Whether other sites' news has woken a transaction, or may end a block's or an answer's wait.
+    pub fn awaits_other_sites(&self) -> bool {
+        self.has_work() || !self.may_rest() || self.spreading.has_news()
+    }
+
     pub fn has_work(&self) -> bool {
         !self.execution.long.has_site() && self.transactions.has_runnable(TransactionId::MAX)
     }

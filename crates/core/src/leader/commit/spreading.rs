@@ -23,7 +23,7 @@ use super::changed_summaries::ChangedSummaries;
 use super::environment::Environment;
 use super::showing::{OwnSight, Showing, Unshown, has_standby, writable};
 use crate::context::Context;
-use crate::rules::fresh::{Write, awaits_holder};
+use crate::rules::fresh::{Write, awaits_holder, may_await_holders};
 use crate::run::{FirstTry, Ran};
 
 pub(in crate::leader) struct Spreading {
@@ -34,6 +34,8 @@ pub(in crate::leader) struct Spreading {
     earlier: Option<(Tick, BTreeSet<SiteId>)>,
     unshown: Unshown,
     look_at: Moment,
+    /// When next to go through all the users of each commit, and not only up to one that it still waits for.
+    review_at: Moment,
 }
 
 /// What is known of a transaction that commits.
@@ -61,7 +63,7 @@ struct Commit {
 impl Spreading {
     pub fn new(context: Arc<Context>) -> Self {
         let (commits, changed, unshown) = Default::default();
-        Self { context, commits, changed, earlier: None, unshown, look_at: Moment(0) }
+        Self { context, commits, changed, earlier: None, unshown, look_at: Moment(0), review_at: Moment(0) }
     }
 
     /// Earlier leaders have committed nothing above `clock`.
@@ -166,6 +168,11 @@ impl Spreading {
         self.look_at = Moment(0);
     }
 
+    /// Whether a ping has come since the last look, while any answer waits.
+    pub fn has_news(&self) -> bool {
+        self.look_at == Moment(0) && !(self.commits.is_empty() && self.earlier.is_none() && self.unshown.is_empty())
+    }
+
     /// Lets the answers go that have waited enough.
     pub fn poll(&mut self, env: &mut Environment) {
         let (now, context) = (env.now, &*self.context);
@@ -185,8 +192,16 @@ impl Spreading {
         }
         let own = OwnSight::default();
         self.unshown.poll(context, env, &own);
+        let is_review = now >= self.review_at;
+        if is_review {
+            self.review_at = now + context.tuning.timeouts.heartbeat * 9 / 10;
+        }
         self.commits.retain_mut(|Commit { position, tick, users, users_until, showing, began }| {
-            users.retain(|&mut user| now < *users_until && may_miss(env, user, *tick));
+            let mut is_awaited = |user| now < *users_until && may_miss(env, user, *tick);
+            match is_review {
+                true => users.retain(|&mut user| is_awaited(user)),
+                false => users.truncate(users.iter().rposition(|&user| is_awaited(user)).map_or(0, |last| last + 1)),
+            }
             let is_shown = showing.poll(context, env, &own, *tick);
             let is_over = users.is_empty() && is_shown || now >= *began + context.tuning.timeouts.wait_max;
             if is_over {
@@ -219,6 +234,9 @@ impl Spreading {
                 continue;
             }
             let changed_at = changes(&mut self.changed, env, fragment);
+            if changed_at.is_none() && !may_await_holders(env.contacts.cover(), &frontier.own, fragment) {
+                continue;
+            }
             let write =
                 Write { fragment, tick, is_carried: frontier.own.panel.is_some() && context.is_carried(fragment) };
             users.extend(context.users_of_rows(fragment).filter(|&user| {

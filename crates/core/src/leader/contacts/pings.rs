@@ -29,8 +29,7 @@ const HURRIED_FROM: f32 = 1.5;
 /// What is left of that count after each beat.
 const FADING: f32 = 0.875;
 const ROUNDS_PER_PHASE: u32 = 20;
-/// A round trip may meet the wait at both ends, and a proof of contact over a long link has little to spare. Prompt echoes
-/// leave it twice as much.
+/// A round trip may meet the wait at both ends, and a proof of contact over a long link has little to spare.
 const PATIENCE_MAX: Duration = Duration::from_millis(5);
 
 impl Contacts {
@@ -44,8 +43,13 @@ impl Contacts {
     /// How long messages can wait to share a wake-up, when no clock follows another: a small part of the `phase`, by which
     /// all waits for other sites go. It is zero if too few come for that to save any.
     pub fn patience(&self, phase: Duration) -> Duration {
-        let patience = (phase / ROUNDS_PER_PHASE).min(if self.has_rhythm { 2 * PATIENCE_MAX } else { PATIENCE_MAX });
-        let is_shared = patience * self.sites.len() as u32 >= self.context.tuning.timeouts.heartbeat * 4 / 5;
+        let heartbeat = self.context.tuning.timeouts.heartbeat;
+        let patience = match self.has_rhythm {
+            // Prompt echoes leave a proof more to spare. Three of these last just over a beat, whose turn then takes the last.
+            true => (2 * phase / ROUNDS_PER_PHASE).min(heartbeat * 7 / 20),
+            false => (phase / ROUNDS_PER_PHASE).min(PATIENCE_MAX),
+        };
+        let is_shared = patience * self.sites.len() as u32 >= heartbeat * 4 / 5;
         if is_shared { patience } else { Duration::ZERO }
     }
 

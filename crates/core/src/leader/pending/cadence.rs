@@ -45,6 +45,8 @@ pub(in crate::leader) struct Cadence {
     overlap_min: f32,
     /// Whether the leader's thread or its machine has no time to spare for more entries.
     pub is_loaded: bool,
+    /// Whether the leader works in [cycles](crate::node::resting), each of which has one entry.
+    pub is_in_cycles: bool,
     /// The share of the recent entries that were hurried.
     hurried: f32,
 }
@@ -77,6 +79,7 @@ impl Cadence {
     pub fn due_at(&self, is_in_flight: bool, interval: Duration, idle: Duration) -> Moment {
         match self.urgency {
             _ if self.is_hurried => Moment(0),
+            Urgency::Client | Urgency::Protocol if self.is_in_cycles => Moment(0),
             Urgency::Client if !is_in_flight => self.sealed_at + self.gap(interval),
             Urgency::Client | Urgency::Protocol => self.sealed_at + interval,
             Urgency::Nobody => self.sealed_at + idle,

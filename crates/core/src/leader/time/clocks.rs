@@ -126,6 +126,7 @@ impl Clocks {
             if self.context.has_many_sites() {
                 self.mark_delay.round_down(late.phases.step());
             }
+            late.note_cycles(pending.cadence.is_in_cycles);
             late.mark_delay = self.mark_delay.current();
             late.allow_for(self.lead.room(late.mark_delay));
             late.watch(now, time, &pending.frontier, contacts);

@@ -129,7 +129,7 @@ fn set_round_trip(mix: &mut Mix, (one, other): (usize, usize), ms: u64) {
 
 impl Ports {
     /// Five with two lanes, which have had no transaction for a while.
-    fn quiet_among_many(adjust: impl FnOnce(&mut Mix)) -> Result<Self, Violation> {
+    pub(super) fn quiet_among_many(adjust: impl FnOnce(&mut Mix)) -> Result<Self, Violation> {
         let mut ports = Self::new(5, |mix| {
             mix.tuning.clocks.many_sites = 5;
             adjust(mix)

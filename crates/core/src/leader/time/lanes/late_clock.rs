@@ -93,6 +93,10 @@ impl LateClock {
         self.pace.note_write();
     }
 
+    pub fn note_cycles(&mut self, is_in_cycles: bool) {
+        self.pace.note_cycles(is_in_cycles);
+    }
+
     /// A transaction has a late fence, and more may follow.
     pub fn note_fence(&mut self, time: Tick) {
         self.pace.hurry_until(time + self.context.tuning.timeouts.wait_max);
@@ -183,6 +187,11 @@ impl LateClock {
         let step = self.step_around(self.phases.keeping_time(self.step_time(time.at(now)))).1;
         let step_at = self.phases.time_to_reach(step) + self.step_delay();
         time.when(now, ahead.map(|tick| self.phases.time_to_reach(tick) + drag).fold(step_at, Tick::min))
+    }
+
+    /// Whether no other site held it back at the last look.
+    pub fn keeps_time(&self) -> bool {
+        !self.is_held_back && !self.writers.is_in_doubt() && self.writers.drag().is_none()
     }
 
     pub fn next_stop(&self, clock: Tick) -> Tick {

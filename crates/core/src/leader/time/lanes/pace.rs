@@ -21,16 +21,29 @@ pub(super) struct Pace {
     /// Until when it takes every step, since fences start above the summary mark, which is a step ahead.
     hurried_until: Tick,
     is_hurried: bool,
+    /// Whether the leader is working in cycles, and whether it was when the phase began. A step then takes twice the writes, and time.
+    is_sparing: [bool; 2],
 }
 
 impl Pace {
     pub fn new(holder_count: usize) -> Self {
         let writes_per_step = WRITES_PER_STEP.max(holder_count as u64 / HOLDERS_PER_WRITE);
-        Self { writes_per_step, phase_end: Tick(0), writes: [0; 2], hurried_until: Tick(0), is_hurried: false }
+        Self {
+            writes_per_step,
+            phase_end: Tick(0),
+            writes: [0; 2],
+            hurried_until: Tick(0),
+            is_hurried: false,
+            is_sparing: [false; 2],
+        }
     }
 
     pub fn note_write(&mut self) {
         self.writes[0] += 1;
+    }
+
+    pub fn note_cycles(&mut self, is_in_cycles: bool) {
+        self.is_sparing[0] = is_in_cycles;
     }
 
     pub fn hurry_until(&mut self, time: Tick) {
@@ -42,12 +55,14 @@ impl Pace {
         let phase_end = phases.step_around(time, u64::MAX).1;
         if std::mem::replace(&mut self.phase_end, phase_end) != phase_end {
             (self.writes, self.is_hurried) = ([0, self.writes[0]], time < self.hurried_until);
+            self.is_sparing[1] = self.is_sparing[0];
         }
     }
 
     /// How many of the shortest steps make one.
     pub fn stride(&self, phases: Phases) -> u64 {
         let paid_for = self.writes[0].max(self.writes[1]) / self.writes_per_step;
+        let paid_for = if self.is_sparing[1] { paid_for.min(phases.step_count()) / 2 } else { paid_for };
         if self.is_hurried { 1 } else { phases.step_count().div_ceil(paid_for.max(1)) }
     }
 }
