@@ -76,17 +76,20 @@ def check(arguments: argparse.Namespace, folder: Path, subscriber: str) -> None:
 
     endpoints = folder / "data/endpoints.json"
     dsn = json.loads(endpoints.read_text())["sites"][PORT]["dsn"]
-    bench = ["bench", "--endpoints", endpoints, "--records", arguments.records, "--terminals", 300, "--warmup", 0]
+    bench = ["bench", "--endpoints", endpoints, "--records", arguments.records, "--warmup", 0]
+    bench += ["--terminals", arguments.terminals]
     tidemark(*bench, "--seconds", 0)
     sql(dsn, f"CREATE PUBLICATION freight FOR TABLE {', '.join(TABLES)}")
     sql(subscriber, (HERE / "schema.sql").read_text().split("CREATE FUNCTION")[0])
     run(PROGRAMS / "pg_recvlogical", "-d", dsn, "-S", "backlog", "--create-slot", "-P", "pgoutput")
     bench += ["--no-load", "--rate", arguments.rate, "--seconds", arguments.seconds]
-    with subprocess.Popen([arguments.program, *map(str, bench)]) as load:
-        time.sleep(5)
+
+    def subscribe() -> None:
         sql(subscriber, f"CREATE SUBSCRIPTION warehouse CONNECTION '{dsn}' PUBLICATION freight")
         unready = "SELECT count(*) FROM pg_subscription_rel WHERE srsubstate <> 'r'"
         wait_until("the first copy is made", lambda: sql(subscriber, unready) == "0")
+
+    def cause_faults() -> None:
         for victim in [site()["leader"], f"{PORT}-1"]:
             tidemark("fault", "kill", victim)
             time.sleep(3)
@@ -97,8 +100,23 @@ def check(arguments: argparse.Namespace, folder: Path, subscriber: str) -> None:
         wait_until("it has been away for long", lambda: lag() > 5 * FEED_KEEP_SECONDS)
         sql(subscriber, "ALTER SUBSCRIPTION warehouse ENABLE")
         wait_until("it keeps up again", lambda: lag() < 2)
+
+    if arguments.steady:
+        subscribe()
+    with subprocess.Popen([arguments.program, *map(str, bench)]) as load:
+        time.sleep(5)
+        if not arguments.steady:
+            subscribe()
+            cause_faults()
         if load.poll() is not None:
             raise SystemExit("the load ended too soon: give more --seconds")
+        # An LSN's high bits are its time, in microseconds.
+        lags = []
+        while load.poll() is None:
+            applied = int(sql(subscriber, "SELECT remote_lsn - '0/0' FROM pg_replication_origin_status"))
+            lags.append(time.time() - (applied >> 11) / 1e6)
+            time.sleep(0.3)
+        print(f"subscriber's lag: median {sorted(lags)[len(lags) // 2]:.2f} s; each second:", *(f"{it:.1f}" for it in lags[::3][:20]))
     source = f"{dsn}{'&' if '?' in dsn else '?'}options=-ctidemark.scope%3Dheld"
     wait_until("the subscriber equals its source", lambda: contents(source) == contents(subscriber))
     print(dict(zip(TABLES, contents(subscriber), strict=True)))
@@ -114,6 +132,8 @@ def main() -> None:
     parser.add_argument("--rate", default=4000)
     parser.add_argument("--records", default=200_000)
     parser.add_argument("--seconds", default=90)
+    parser.add_argument("--terminals", default=300)
+    parser.add_argument("--steady", action="store_true", help="copy first, and cause no faults")
     arguments = parser.parse_args()
     folder = Path(tempfile.mkdtemp())
     folder.chmod(0o755)

@@ -131,6 +131,8 @@ impl<H: Host> Session<H> {
             // What is whole is sent even if the next change cannot be.
             self.replies.output.append(&mut work.output);
             stream.note_sent(work.decoder.sent());
+            // A consumer that waits for some LSN learns at once that it has all.
+            stream.is_reply_due |= !is_survey && work.need == Need::Stretch;
             match outcome {
                 Read::Done((), _) if is_survey => self.offer(stream, &mut work).await?,
                 Read::Done(..) => {}
@@ -150,7 +152,7 @@ impl<H: Host> Session<H> {
                 "Connect again. If that does not help, first let it catch up with the publications that it had.",
             ));
         }
-        let is_due = self.host().now().since(stream.written_at) >= BEAT / 2 || stream.is_reply_due;
+        let is_due = self.host().now().since(stream.written_at) >= BEAT - 2 * STRETCH_INTERVAL;
         if is_first || is_due || work.decoder.has_changes() || work.new_holdings.is_some() {
             let before =
                 (stream.slot.offered, std::mem::replace(&mut stream.slot.publications, work.publications.clone()));
