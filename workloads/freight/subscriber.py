@@ -116,7 +116,10 @@ def check(arguments: argparse.Namespace, folder: Path, subscriber: str) -> None:
             applied = int(sql(subscriber, "SELECT remote_lsn - '0/0' FROM pg_replication_origin_status"))
             lags.append(time.time() - (applied >> 11) / 1e6)
             time.sleep(0.3)
-        print(f"subscriber's lag: median {sorted(lags)[len(lags) // 2]:.2f} s; each second:", *(f"{it:.1f}" for it in lags[::3][:20]))
+        print(
+            f"subscriber's lag: median {sorted(lags)[len(lags) // 2]:.2f} s; each second:",
+            *(f"{it:.1f}" for it in lags[::3][:20]),
+        )
     source = f"{dsn}{'&' if '?' in dsn else '?'}options=-ctidemark.scope%3Dheld"
     wait_until("the subscriber equals its source", lambda: contents(source) == contents(subscriber))
     print(dict(zip(TABLES, contents(subscriber), strict=True)))

@@ -5,10 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::{Fragment, LayoutId, OwnerId, TableId, Tick};
+use crate::{Fragment, OwnerId, TableId, Tick};
 
-/// No table has this serial. Like an index, it has no feed of its own.
-const SLOTS: TableId = TableId { layout: LayoutId::PRIVATE, serial: TableId::INDEX | (TableId::TEMPORARY - 1) };
 const HOLD: u8 = b'h';
 
 /// The choices about feeds under `[settings]` in the cluster file. `None` is the default.
@@ -32,7 +30,7 @@ pub struct FeedHold;
 impl Fragment {
     /// Where a site, named as an owner, keeps its replication slots.
     pub fn slots(owner: OwnerId) -> Self {
-        Self { table: SLOTS, owner }
+        Self { table: TableId::SLOTS, owner }
     }
 }
 
@@ -53,7 +51,7 @@ impl FeedHold {
     /// The owner and the name, if `key` is a hold's.
     #[inline]
     pub fn of_key(key: &[u8]) -> Option<(OwnerId, &str)> {
-        let fragment = Some(Fragment::of(key)).filter(|it| it.table == SLOTS)?;
+        let fragment = Some(Fragment::of(key)).filter(|it| it.table == TableId::SLOTS)?;
         let [HOLD, name @ .., 0] = &key[Fragment::BYTES..] else { return None };
         Some((fragment.owner, str::from_utf8(name).ok()?))
     }

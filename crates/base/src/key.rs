@@ -33,6 +33,9 @@ impl TableId {
     /// The same for the claims on its rows, which need no change feed.
     pub const CLAIMS: Self = Self { layout: LayoutId::PRIVATE, serial: Self::INDEX | Self::NOTIFICATIONS.serial };
 
+    /// And for its replication slots.
+    pub const SLOTS: Self = Self { layout: LayoutId::PRIVATE, serial: Self::CLAIMS.serial - 1 };
+
     pub fn is_temporary(self) -> bool {
         self.serial & Self::TEMPORARY != 0 && self.layout == LayoutId::PRIVATE
     }
