@@ -59,7 +59,7 @@ Directus then takes three minutes to make its schema, since each change of it ne
 - *Any transaction with an id should use it up at the owners that it has read.* Plain reads then got `40003` during a handover.
 - *A repeat of a block has the same statements.* Not once it has seen "sold out". It is looked up by its first query.
 - *Only a repeat that writes nothing can miss its first try.* One that sold the last seat went on to another port's waiting list
-  (`repeat_goes_to_another_owner`). Attempts that overlap still can, which only a commit across sites would prevent.
+  (`repeat_goes_to_another_owner`). Attempts that overlap still could, until [referrals](one-id-two-owners.md).
 - *What a kind of call draws can be remembered for a version of the schema.* Reserving values changes that version.
 - *A session's program has only its client's statements.* A ROLLBACK TO adds a call, which the owner refused. The replay test found that at its first run with guests.
 - *An owner that refuses rows which it does not write has met a second owner's.* Or it has just handed them over (`forwarded_write_meets_handover`).
@@ -70,4 +70,4 @@ Directus then takes three minutes to make its schema, since each change of it ne
 - Advisory locks stay at the client's site, so a connection that holds one cannot forward. A job queue that relies on them must connect to the owner.
 - A transaction that writes nothing asks its owners one after another, where it could ask all at once.
 - A dead host means `40003`, also under a request id, where the sender could repeat it.
-- Only the sender's `top` lists a forwarded transaction. The owner has counts in its status, and no metric.
+- The owner's `pg_stat_activity` does not list a forwarded transaction. `top` asks the senders.

@@ -38,6 +38,17 @@ pub fn request_ran_elsewhere(site: &str, position: tidemark_base::Position) -> S
         ))
 }
 
+/// An earlier attempt has been forwarded to `site`, which must be asked before this one can commit anywhere else.
+pub fn request_referred(site: &str) -> SqlError {
+    let message = format!("an attempt under this request id has been sent to site {site}, and may take effect there");
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message).with_hint("Keep the id, and repeat the request.")
+}
+
+pub fn request_overtaken() -> SqlError {
+    let message = "another attempt under this request id has overtaken this one, and may take effect at another site";
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message).with_hint("Keep the id, and repeat the request.")
+}
+
 /// For a role that lacks the rights that are `needed`.
 pub fn denied(needed: Group) -> SqlError {
     needed.denied()

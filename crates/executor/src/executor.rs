@@ -10,7 +10,7 @@ use crate::audit::{Audit, Auditor};
 use crate::forwarded::{self, CertificatePolicy};
 use crate::guard::Guard;
 use crate::program::{Destinations, encode};
-use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, rights_of};
+use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, referral, rights_of};
 
 /// Answers travel in the site's log.
 pub(crate) const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -95,8 +95,18 @@ impl SqlExecutor {
         if let Some(report) = request_id.look_up(program.identity.as_deref(), program.commit, access)? {
             return Ok(report);
         }
+        if let Some(report) = referral::take_step(request_id, program, access)? {
+            return Ok(report);
+        }
         let report = replay(run, program, access)?;
         if let Some(refusal) = request_id.look_elsewhere(program.identity.as_deref(), program.commit, access)? {
+            return Ok(refusal);
+        }
+        if program.commit
+            && matches!(report.end, End::Done)
+            && access.client_site() == access.site()
+            && let Some(refusal) = referral::standing(request_id, program, None, access)?
+        {
             return Ok(refusal);
         }
         if matches!(report.end, End::Done | End::Failed(_))

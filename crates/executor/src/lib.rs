@@ -13,6 +13,7 @@ mod guard;
 mod panics;
 mod program;
 mod quota;
+mod referral;
 mod request_id;
 mod rights;
 mod run;
@@ -27,6 +28,7 @@ pub use program::{
     Answer, Call, CopyData, Digest, End, Input, Nesting, Program, Report, Statement, error_digest, footprint,
     sent_digest,
 };
+pub use referral::{Referral, Referring};
 pub use request_id::{DroppedCalls, EarlyAnswers, RequestId};
 pub use rights::{Identity, grantee_of, rights_of};
 pub use run::Run;

@@ -237,6 +237,9 @@ pub struct Report {
     /// See [`tidemark_base::Access::other_destinations`].
     #[n(8)]
     pub other_destinations: Option<Box<Destinations>>,
+    /// The one that it has made, or if it has failed, the one that stands in its way.
+    #[n(20)]
+    pub referral: Option<Box<crate::Referral>>,
     /// The calls of a finished run that are [large writes](crate::is_large_write), each with the rows written up to its end.
     /// With none, a call is one that has changed the catalog, which the text of a `DO` does not tell.
     #[cbor(skip)]
@@ -574,6 +577,7 @@ impl Report {
             unused_locks: None,
             guesses: None,
             other_destinations: None,
+            referral: None,
             large_writes: Vec::new(),
             taken: None,
             has_claimed: false,

@@ -28,7 +28,7 @@ use tidemark_value::{Type, Value};
 use crate::executor::ANSWER_BYTES_MAX;
 use crate::program::Destinations;
 use crate::program::{Digest, digest, encode};
-use crate::{Answer, Call, End, Identity, Input, Report, errors};
+use crate::{Answer, Call, End, Identity, Input, Referring, Report, errors};
 
 /// The most that is kept of a block's answers, or of those from before a SET.
 const SHORT_ANSWERS_BYTES_MAX: usize = 4 << 10;
@@ -77,6 +77,8 @@ pub struct RequestId {
     /// For a program without calls: what the transaction has read of rows that other sites write.
     #[n(18)]
     copies_read: Option<Vec<Fragment>>,
+    #[n(19)]
+    pub(crate) referring: Option<Referring>,
 }
 
 /// The calls that a block has sent under savepoints, but that are not in its program: each timed out, was cancelled or refused, or came
@@ -320,6 +322,7 @@ impl RequestId {
             locks,
             read: None,
             copies_read: None,
+            referring: None,
             is_whole: false,
             early_answers: EarlyAnswers::default(),
             rollbacks,
@@ -342,6 +345,10 @@ impl RequestId {
 
     pub fn having_read(self, copies: BTreeSet<Fragment>) -> Self {
         Self { copies_read: (!copies.is_empty()).then(|| Vec::from_iter(copies)), ..self }
+    }
+
+    pub fn referring(self, referring: Option<Referring>) -> Self {
+        Self { referring, ..self }
     }
 
     pub fn after(self, early_answers: EarlyAnswers) -> Self {
@@ -371,7 +378,7 @@ impl RequestId {
     }
 
     /// Where the site `home` may have the id. Each role has ids of its own.
-    fn keys(&self, identity: Option<&Identity>, home: OwnerId) -> impl Iterator<Item = Bytes> {
+    pub(crate) fn keys(&self, identity: Option<&Identity>, home: OwnerId) -> impl Iterator<Item = Bytes> {
         tidemark_sql::request_keys(home, identity.map_or(0, |identity| identity.serial), &self.name)
     }
 

@@ -198,6 +198,10 @@ impl<H: Host> Runner<H> {
                     let submission = Box::pin(self.forward(asking.request(), &mut limit)).await;
                     asking.resume(submission)
                 }
+                State::MovingRequestId(moving) => {
+                    let submission = Box::pin(self.forward(moving.request(), &mut limit)).await;
+                    moving.resume(submission)
+                }
                 State::Queueing(queueing) if self.take_free_rows(&queueing) => queueing.resume_without_queue(),
                 State::Queueing(queueing) => match Box::pin(self.queue(&queueing, &mut limit)).await {
                     Ok(outcome) => queueing.resume(outcome, self.host.now()),

@@ -22,6 +22,8 @@
 //!       └── Open <───┴──> Committed (it only read), RolledBack or Failed
 //! ```
 //!
+//! Under a request id, `MovingRequestId` comes before a commit at another site, and before one here if an earlier attempt went there.
+//!
 //! The retry of a block that has lost to a conflict begins in `Queueing`: see [`RetryHint`].
 //!
 //! `AtLeader` is the only state in which writes can take effect, and the only way out of it is the outcome that the

@@ -4,6 +4,7 @@
 mod confirming;
 mod drawing;
 mod forwarding;
+mod referring;
 mod window;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tidemark_value::{Result, SqlError, sqlstate};
 pub use self::confirming::Confirming;
 pub use self::drawing::Drawing;
 use self::forwarding::AskingOwners;
+use self::referring::{MovingRequestId, Referrals};
 pub use self::window::AwaitingWindow;
 pub(super) use self::window::Pass;
 use super::drawing::Shortfalls;
@@ -44,6 +46,7 @@ pub enum State {
     CheckingRequestId(Box<CheckingRequestId>, Box<Request>),
     AwaitingWindow(Box<AwaitingWindow>),
     AskingOwners(Box<AskingOwners>),
+    MovingRequestId(Box<MovingRequestId>),
     Queueing(Box<Queueing>),
     Refreshing(Box<Refreshing>),
     Drawing(Box<Drawing>),
@@ -63,6 +66,7 @@ pub struct CheckingRequestId {
     execution: Execution,
     /// None for a transaction that is repeating, and so does not run.
     run: Option<Result<FinishedRun, Cause>>,
+    program: Program,
 }
 
 /// It has selected rows FOR UPDATE and stays open, or it retries a transaction that lost. So it waits at the leader behind
@@ -114,6 +118,7 @@ struct Execution {
     other_destinations: Vec<tidemark_base::SiteId>,
     /// Whether another site has kept its answer under its request id. A repeat may get that, so it can no longer be said to have failed.
     is_recorded_elsewhere: bool,
+    referrals: Referrals,
 }
 
 struct FinishedRun {
@@ -139,6 +144,7 @@ impl State {
             queueings: 0,
             other_destinations: Vec::new(),
             is_recorded_elsewhere: false,
+            referrals: Referrals::default(),
         };
         if execution.transaction.is_repeating {
             return execution.ask_if_repeat(None);
@@ -240,7 +246,11 @@ impl CatchingUp {
 impl CheckingRequestId {
     /// The request had no calls, so whatever became of it, the transaction has written nothing.
     pub fn resume(self, submission: Submission) -> State {
-        let Self { mut execution, run } = self;
+        let Self { mut execution, run, program } = self;
+        let report = if let Outcome::Finished(it) = &submission.outcome { encoding::decode(&it.answer).ok() } else { None };
+        if let Some(Report { referral: Some(standing), .. }) = report {
+            return execution.withdraw(*standing, Some((run, program)));
+        }
         let lock_error = if let Some(Err(Cause::Error(error))) = &run { Some(error.clone()) } else { None };
         let is_done = matches!(&run, Some(Ok(run)) if matches!(run.report.end, End::Done));
         let proceed = |execution: Execution| match run {
@@ -257,17 +267,17 @@ impl CheckingRequestId {
             && execution.transaction.has_tried_to_write
             && !execution.transaction.is_read_only();
         let refusal = match submission.outcome {
-            Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
-                Ok(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
+            Outcome::Finished(finished) => match report {
+                Some(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
                     return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
                 }
-                Ok(Report { end: End::Failed(error), .. })
+                Some(Report { end: End::Failed(error), .. })
                     if [sqlstate::REQUEST_IN_DOUBT, sqlstate::STATEMENT_COMPLETION_UNKNOWN].contains(&error.code) =>
                 {
                     return State::failed(error);
                 }
                 // A repeat is to take a lock that the first attempt took.
-                Ok(Report { end: End::NeedsValues(shortfalls), .. }) => {
+                Some(Report { end: End::NeedsValues(shortfalls), .. }) => {
                     execution.transaction.is_repeating = true;
                     return execution.draw(shortfalls);
                 }
@@ -474,7 +484,11 @@ impl Execution {
         if let Some(site) = forward_to.filter(|_| self.transaction.program.lock_holder.is_some()) {
             return self.kept_from(site);
         }
-        let (request_id, is_under_way) = (self.request_id(), self.transaction.has_answered());
+        if self.lacks_referral() {
+            return self.refer();
+        }
+        let request_id = self.request_id().map(|it| it.referring(self.referrals.for_run_at(forward_to)));
+        let is_under_way = self.transaction.has_answered();
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
         let confirmed = self.transaction.confirmed_by_window();

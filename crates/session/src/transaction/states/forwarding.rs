@@ -56,6 +56,9 @@ impl Execution {
 
     /// Takes the report of such a run.
     pub(super) fn conclude_sent(mut self, mut run: FinishedRun) -> State {
+        if let Some(standing) = run.report.referral.take() {
+            return self.withdraw(*standing, None);
+        }
         let others = run.report.other_destinations.take().and_then(|sites| self.sites_to_ask(&sites.0));
         if others.is_some() && self.ending == Ending::Commit {
             self.transaction.route.away = None;
@@ -116,7 +119,7 @@ impl Execution {
             }
             None => Vec::new(),
         };
-        let Some((_, others)) = sites.split_last() else { return self.ask_leader_about_request_id(run, &program) };
+        let Some((_, others)) = sites.split_last() else { return self.ask_leader_about_request_id(run, program) };
         let records = program.commit && transaction.has_tried_to_write;
         let recorded = sites.iter().filter(|_| records).map(|&site| (site, true));
         let looked_up = if records { others } else { &sites[..] }.iter().map(|&site| (site, false));
@@ -126,9 +129,12 @@ impl Execution {
         State::AskingOwners(Box::new(AskingOwners { execution: self, run, program, lookup, questions }))
     }
 
-    fn ask_leader_about_request_id(self, run: Option<Result<FinishedRun, Cause>>, program: &Program) -> State {
-        let request = Request { awaits_standby: self.transaction.demands.awaits_standby, ..request_for(program) };
-        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request))
+    pub(super) fn ask_leader_about_request_id(self, run: Option<Result<FinishedRun, Cause>>, mut program: Program) -> State {
+        if let Some(referring) = self.referrals.for_run_at(None) {
+            program.request_id = program.request_id.map(|id| Box::new(id.referring(Some(referring))));
+        }
+        let request = Request { awaits_standby: self.transaction.demands.awaits_standby, ..request_for(&program) };
+        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run, program }), Box::new(request))
     }
 
     /// A block that has been shown its first attempt's effects has gone on otherwise than that. Only its first query is sure to be the same.
@@ -199,7 +205,7 @@ impl AskingOwners {
         }
         self.questions.pop();
         match self.questions.is_empty() {
-            true => self.execution.ask_leader_about_request_id(self.run, &self.program),
+            true => self.execution.ask_leader_about_request_id(self.run, self.program),
             false => State::AskingOwners(self),
         }
     }
@@ -210,7 +216,7 @@ impl AskingOwners {
 }
 
 /// With no `site`, the refusal is its own site's.
-fn refused_at(site: Option<SiteId>, refusal: Refusal) -> State {
+pub(super) fn refused_at(site: Option<SiteId>, refusal: Refusal) -> State {
     let cause = match site {
         Some(site) => Cause::RefusedAt(site, refusal),
         None => Cause::Refused(refusal),

@@ -188,6 +188,38 @@ fn a_third_sites_stalled_copy_refuses_no_read_after_a_forwarded_write() {
 }
 
 #[test]
+fn nor_does_a_group_whose_other_member_is_lost() {
+    let sites = "sites = { A = 3, B = 3, C = 1 }\nlinks = { A = { B = 100, C = 60 }, B = { C = 60 } }";
+    let rest = "groups.AC = ['A', 'C']\ncopies.pools.AC = ['B']\nsettings = { order = ['A', 'C', 'B'] }";
+    let file = format!("{sites}\naccepts_writes = {{ A = ['B'], AC = ['B'] }}\n{rest}");
+    let mut it = Sessions::start_on(Mix::quiet(plan_of(&file)), "A", &["A", "AC"]);
+    let (session, at_c) = (it.open_at_follower("B"), it.leader("C"));
+    it.cluster.inject(Fault::Crash(at_c)).unwrap();
+    it.pass(millis(4000));
+    assert_eq!(it.ask(session, "UPDATE pools SET free = 1 WHERE owner = 'A'"), "UPDATE 1");
+    let replies = it.ask(session, "SELECT free FROM pools WHERE owner = 'AC'");
+    assert!(replies.contains("WARNING") && replies.contains("[0]; SELECT 1"), "{replies}");
+}
+
+/// Only a cut stalls the copy here, so the owner cannot answer either. But the block must have turned to it.
+#[test]
+fn a_block_turns_to_the_owner_if_the_copy_has_stalled_short_of_its_connections_last_write() {
+    let mut it = start(NO_COPIES);
+    let session = it.open_at_follower("B");
+    let (at_a, at_b) = ["A", "B"].map(|site| Vec::from_iter(it.cluster.placement().nodes(it.leader(site).site))).into();
+    for round in 1..=8 {
+        it.time(session, &[ADD]);
+        it.cluster.inject(Fault::Cut(Vec::clone(&at_a), Vec::clone(&at_b))).unwrap();
+        it.pass(millis(3000));
+        let replies = it.ask(session, &format!("BEGIN; {ADD}"));
+        assert!(replies.ends_with("INSERT 0 1") || replies.ends_with("!55T01"), "{replies}");
+        it.ask(session, "ROLLBACK");
+        it.cluster.inject(Fault::Mend(at_a.clone(), at_b.clone())).unwrap();
+        it.pass(millis(3000 + 7 * round));
+    }
+}
+
+#[test]
 fn a_request_whose_id_an_owner_has_used_up_is_not_said_to_have_failed() {
     let mut it = start(&format!("copies.pools.A = ['B']\n{NO_COPIES}"));
     let (at_a, at_b) = (it.open_at_follower("A"), it.open_at_follower("B"));
@@ -203,6 +235,52 @@ fn a_request_whose_id_an_owner_has_used_up_is_not_said_to_have_failed() {
         doubts += usize::from(is_used && replies.contains("!40003"));
     }
     assert!(doubts > 0, "no timeout came between the owner's record and this site's");
+}
+
+#[test]
+fn an_attempt_that_is_overtaken_by_one_for_another_owner_never_commits() {
+    let mut it = start(NO_COPIES);
+    let leader = it.leader("B");
+    let follower = NodeId { member: (leader.member + 1) % 3, ..leader };
+    let (first, second) = (it.open("B", follower.member), it.open("B", leader.member));
+    let place = "CREATE FUNCTION place(n int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO bookings VALUES ((ARRAY['A', 'B', 'C'])[left(current_setting('lock_timeout'), 1)::int], n);
+        RETURN 'placed'; END $$";
+    assert_eq!(it.ask(first, place), "CREATE FUNCTION");
+    it.pass(millis(2000));
+    let named = |n: usize| format!("SET LOCAL tidemark.request_id = 'r{n}'; SELECT place({n})");
+    let rows = |it: &mut Sessions, n: usize| {
+        let has_row = |site: &&str| {
+            let session = it.open(site, it.leader(site).member);
+            it.ask(session, &format!("SELECT 1 FROM bookings WHERE owner = '{site}' AND id = {n}")).contains("[1]")
+        };
+        ["A", "B", "C"].into_iter().filter(has_row).count()
+    };
+    it.ask(first, "SET lock_timeout = '10s'");
+    let mut median = |calls: Vec<String>| {
+        let mut times = Vec::from_iter(calls.iter().map(|call| it.time(first, &[call])));
+        times.sort();
+        times[times.len() / 2]
+    };
+    let without = median(Vec::from_iter((200..215).map(|n| format!("SELECT place({n})"))));
+    let with_id = median(Vec::from_iter((100..115).map(named)));
+    println!("a call without an id: {without:?}, and with one: {with_id:?}");
+    assert!(with_id <= without + millis(10), "its referral costs one commit at its own site");
+
+    // The first attempt's node is paused at each moment of its way, so that it may reach A after the second has committed elsewhere.
+    for (n, (steps, owner)) in (0..25).chain([150, 300]).flat_map(|it| [(it, 2), (it, 3)]).enumerate() {
+        it.ask(second, &format!("SET lock_timeout = '{owner}0s'"));
+        it.cluster.send_query(first, &named(n)).unwrap();
+        it.pass(STEP * steps);
+        it.cluster.inject(Fault::Pause(follower)).unwrap();
+        it.cluster.send_query(second, &named(n)).unwrap();
+        it.pass(millis(250));
+        it.cluster.inject(Fault::Resume(follower)).unwrap();
+        let replies = [first, second].map(|session| it.await_replies(session));
+        it.pass(millis(300));
+        assert_eq!(it.ask(second, &named(n)), "SET; [placed]; SELECT 1", "after {replies:?}");
+        assert_eq!(rows(&mut it, n), 1, "{steps} steps: {replies:?}");
+    }
 }
 
 #[test]
