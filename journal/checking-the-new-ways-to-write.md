@@ -66,9 +66,25 @@ Several checkers were widened for forwarded writes after they had failed. Someon
 | --- | --- | --- |
 | `verify`, a read's `55T02` | [The very bug](bugs/forwarded_write_gets_reads_refused.md) that had made it fail. | Only within 2 s of a fault at the owner or the reader. |
 | The simulator, `42501` and `55T03` | Any of them once the placement had changed, which is in two thirds of the seeds. | Each needs its cause. The first narrowing went too far, and two causes were put back after seeds had failed: the sender has not yet heard of the owner, and a client that has moved to another site writes an owner's rows and a group's (seed 820). |
-| The replay test, `42501` | Any that a guest got. | It must say "may not write". That is still wide, and any `55T03` of a guest passes. |
+| The replay test, `42501` | Any that a guest got. | See below. |
 
-The hand tests found two more refusals, both mended without a test of their own: a group's rows with a third member cut off, and a block on a stalled copy after an earlier forwarded write.
-Those mends shifted one seed onto [an old bug](bugs/last_try_forgets_dropped_index.md). They, and the last wording of the three checks, have had no second look.
+The hand tests found two more refusals, both mended: a group's rows with a third member cut off, and a block on a stalled copy after an earlier forwarded write.
+Those mends shifted one seed onto [an old bug](bugs/last_try_forgets_dropped_index.md).
 
-A guest's block that is bound to one member of a group, and then writes the group's rows, is told that its site "may not write" them. It has no effect, but the message misleads.
+### A second look
+
+Another model then read those edits, and the product's last commits (`51c5e948..5578debd`). It found no fault in the product's.
+
+| check | what was wrong with it | now |
+| --- | --- | --- |
+| The simulator, after a client has moved | Any `55T03`, and any "may not write" of two sites, passed. | The request must write a second owner's rows, or read what that client's site lacks. |
+| The simulator, a forwarded `42501` | It had been narrowed too far: `--forward` seeds 8200109 and 8200166 failed, 2 in 200. In both the owner does not write that group under every placement. | It has that cause, as a local request always had. |
+| The replay test, a guest's `55T03` and `42501` | Nearly any passed. | `judge/guests.rs`: the message must be true of the cluster file, and the request must name the owner that led it astray. |
+| Amplification | Any number of marks and comparisons passed, so a site that went on hurrying its marks would have. | Marks may double, and comparisons grow by 50 for each pair. Of 658 seeds of `--lines`, two needed either: marks at 1.4 times, and 26 comparisons a pair. The seeds of the first seven were not kept. |
+| The two mends above | They had no tests. | Each has a script in `hot_sessions/forwarding.rs`, which was seen to fail without it. |
+| `busy_columns` | Only `together.py` is weak there. `hot_sessions/windows.rs` demands that the waiver is used, and catches a planted mistake. | Left as it is. |
+
+Seed 8100059 had been noted as failing, without its flags or commit. It passes in all 14 kinds that were tried, so it stays untraced.
+
+"Site B may not write" a group's rows was thought to mislead. It comes only if the group has no line of its own, which `"*"` does not give it, and the hint names that line.
+The message that did mislead named the member as the owner of a group's rows, and now says "rows at" that site.

@@ -145,6 +145,7 @@ fn record_and_judge(options: &Options, cluster: &Cluster) -> Result<()> {
     cluster.panics()?.iter().for_each(|panic| anomalies.add("a node panicked", panic));
     cluster.run("down")?;
     let commits = judge::judge(&records, &feeds, &mut anomalies)?;
+    judge::guests::check(&records, &cluster.topology, &mut anomalies);
     report::print_coverage(&records, &commits);
     report::print_anomalies(&anomalies, options.show);
     if !anomalies.0.is_empty() {

@@ -22,6 +22,8 @@ const ROUTER_QUEUE: Duration = Duration::from_millis(200);
 /// How long after its backlog has been sent a cluster may go on repairing, and for how long it is then watched.
 const REPAIR_MAX: Duration = Duration::from_secs(10);
 const WATCHED_FOR: Duration = Duration::from_secs(3);
+/// How many more messages of comparisons one site may send another in that time, if a round falls into it. Up to 26 have been seen.
+const COMPARING_MAX: u64 = 50;
 
 #[derive(Default)]
 pub struct Lines {
@@ -52,8 +54,10 @@ pub struct Traffic {
     pub probes: u64,
     /// Those of detours alone.
     pub detoured: u64,
-    /// Those that compare copies, and packets with new marks. These go by schedules of their own.
-    pub scheduled: u64,
+    /// Those that compare copies.
+    pub comparisons: u64,
+    /// Packets with new marks.
+    pub marks: u64,
     /// To sites whose line was thin.
     pub thin_bytes: u64,
 }
@@ -79,7 +83,8 @@ impl Lines {
         self.traffic.probes += u64::from(message.kind() == "probes");
         let has_new_marks =
             message.marks().is_some_and(|(writer, it)| self.marks.insert((ends, writer), it) < Some(it));
-        self.traffic.scheduled += u64::from(has_new_marks || message.kind() == "comparisons");
+        self.traffic.marks += u64::from(has_new_marks);
+        self.traffic.comparisons += u64::from(message.kind() == "comparisons");
         self.traffic.detoured += u64::from(message.detour_ends().is_some());
         let mut at = ends.iter().filter_map(|site| self.connected_at.get(site)).fold(now, |at, &other| at.max(other));
         for (direction, site) in ends.iter().enumerate() {
@@ -126,7 +131,7 @@ impl Simulation {
     /// Repair must not outlive its fault. For a cluster that has been healed, and has settled. What is usual for it shows once each
     /// leader has been restarted, and so has forgotten all that it was repairing.
     pub(crate) fn check_amplification(&mut self) -> Result<(), Violation> {
-        let Traffic { messages, probes, scheduled, .. } = self.watch_lines()?;
+        let Traffic { messages, probes, comparisons, marks, .. } = self.watch_lines()?;
         ensure!(
             5 * probes <= messages - probes,
             Progress,
@@ -137,9 +142,11 @@ impl Simulation {
             self.inject(Fault::Start(leader, Return::Intact))?;
             self.settle_sites()?;
         }
-        // A restart also moves the schedule of comparisons, and sets the sites' times right, so that more marks may share a packet.
+        // A restart also moves the schedule of comparisons, and sets the sites' times right, so that two marks may share a packet.
         let usual = self.watch_lines()?;
-        let usual = usual.messages + scheduled.saturating_sub(usual.scheduled);
+        let sites = self.placement().sites().count() as u64;
+        let of_comparisons = comparisons.saturating_sub(usual.comparisons).min(COMPARING_MAX * sites * (sites - 1));
+        let usual = usual.messages + of_comparisons + marks.saturating_sub(usual.marks).min(usual.marks);
         ensure!(5 * messages <= 6 * usual, Progress, "{messages} messages long after the heal, and {usual} are usual");
         Ok(())
     }
@@ -151,7 +158,8 @@ impl Simulation {
         self.run_for(WATCHED_FOR)?;
         ensure!(self.elections() == elections, Progress, "elections go on long after the heal");
         let since = |count: fn(Traffic) -> u64| count(self.traffic()) - count(before);
-        let (messages, probes, scheduled) = (since(|it| it.messages), since(|it| it.probes), since(|it| it.scheduled));
-        Ok(Traffic { messages, probes, scheduled, ..Traffic::default() })
+        let (messages, probes) = (since(|it| it.messages), since(|it| it.probes));
+        let (comparisons, marks) = (since(|it| it.comparisons), since(|it| it.marks));
+        Ok(Traffic { messages, probes, comparisons, marks, ..Traffic::default() })
     }
 }

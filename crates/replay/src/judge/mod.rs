@@ -3,6 +3,7 @@
 //! picks between them.
 
 mod errors;
+pub mod guests;
 mod order;
 mod outcomes;
 mod postgres;

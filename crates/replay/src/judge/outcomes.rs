@@ -88,9 +88,8 @@ fn check_errors(record: &Record, anomalies: &mut Anomalies) {
         let is_declared = request.statements().any(|statement| statement.errors.contains(&error.code.as_str()));
         let fits = match error.code.as_str() {
             "40001" => !request.is_one_piece(),
-            // It has used a group's rows or a third site's, and so has gone elsewhere. Or it only reads, and has stayed.
-            "55T03" if request.is_forwarded => true,
-            "42501" if request.is_forwarded && error.message.contains("may not write") => true,
+            // Those have a judge of their own.
+            code if request.is_forwarded && super::guests::CODES.contains(&code) => true,
             "55T03" => is_declared && request.effect() > Effect::Reads,
             "55T06" => record.reuses_id_of.is_some(),
             // The first attempt may have been sent with `tidemark.at` set.

@@ -115,12 +115,23 @@ impl Check<'_> {
                 let is_barred = |placement: &&Placement| {
                     request.statements.iter().any(|it| match it {
                         Statement::Sum(_) => cannot_sum(placement, [attempt.node.site, request.site], it),
-                        _ => !may_read(placement, request.site, request, it),
+                        _ => {
+                            !may_read(placement, request.site, request, it)
+                                || code == "42501" && !may_write(placement, request.site, it)
+                        }
                     })
                 };
-                // From another site, its owner's rows and a group's may belong in two places.
+                // From another site, its owner's rows and a group's may belong in two places, and so may what it reads first.
+                let may_part = |placement: &&Placement| {
+                    let owner = self.placements[0].site_name(request.site);
+                    request.statements.iter().any(|it| {
+                        it.written_key().is_some_and(|key| key.owner != owner)
+                            || !may_read(placement, attempt.node.site, request, it)
+                    })
+                };
                 let may_follow_move = code == "55T03" || message.contains("one transaction may not");
-                may_follow_move && has_moved(request, attempt) || self.placements.iter().any(is_barred)
+                may_follow_move && has_moved(request, attempt) && self.placements.iter().any(may_part)
+                    || self.placements.iter().any(is_barred)
             }
             // It has gone after rows that its site lacks, and has written a group's there.
             "42501"
