@@ -102,6 +102,12 @@ impl Cluster {
         ids
     }
 
+    /// The other sites at which a transaction of this one's clients may run, by `[accepts_writes]`.
+    pub fn write_destinations(&self, site: &str) -> BTreeSet<&String> {
+        let accepted = self.settings.accepts_writes.iter().flatten().filter(|(_, senders)| senders.contains(site));
+        accepted.flat_map(|(owner, _)| self.writers(owner)).filter(|&it| it != site).collect()
+    }
+
     /// The sites that write the rows of a site, a retired site or a group.
     pub fn writers<'a>(&'a self, owner: &'a String) -> Vec<&'a String> {
         match self.groups.get(owner) {

@@ -62,6 +62,14 @@ impl Reading {
         let NodeStatus { core, client_connections, .. } = &self.status;
         out.gauge("tidemark_client_connections", "Clients that are logged in.", *client_connections as f64)?;
         out.gauge("tidemark_requests_open", "Writes from this node that await an outcome.", core.requests_open as f64)?;
+        let forwarding = &core.forwarding;
+        let sent = forwarding.sent.iter().map(|(site, count)| ([("to", &site[..])], *count as f64));
+        out.counters("tidemark_forwarded_sent", "Trips that this node's clients have made to other owners.", sent)?;
+        let hosted = forwarding.hosted.iter().map(|(site, count)| ([("from", &site[..])], *count as f64));
+        out.counters("tidemark_forwarded_hosted", "Trips of other sites' clients that this node has run.", hosted)?;
+        let open = [("sent", forwarding.sent_open), ("hosted", forwarding.hosted_open)];
+        let open = open.map(|(kind, count)| ([("kind", kind)], count as f64));
+        out.gauges("tidemark_forwarded_open", "Such trips that are under way.", open)?;
         out.gauge(
             "tidemark_transactions_waiting",
             "Writes set aside at the leader.",

@@ -41,7 +41,7 @@ pub fn refused_at(
                 false => not_owned(fragment, plan, here, Format::TWELVE, table),
             }
         }
-        Refusal::Stopped(Stop::NotOwned(fragment)) => two_sites(format!("{owner}'s rows and {}", rows(fragment))),
+        Refusal::Stopped(Stop::NotOwned(fragment)) => two_sites(format!("rows at {owner} and {}", rows(fragment))),
         Refusal::Stopped(Stop::Retired) => changing_hands(),
         Refusal::Stopped(Stop::NotHeld(fragment)) => {
             let message =

@@ -159,6 +159,11 @@ fn terminals_change_no_schema_and_a_password_alone_makes_no_administrator() {
     assert!(
         psql(&cluster, "out/terminals/B", &of_b.trim().replace(":21072", ":21071")).contains("may not log in at A")
     );
+    let roles = std::fs::read_to_string(cluster.path("out/roles/B.sql")).unwrap();
+    let widen = roles.lines().find_map(|line| line.strip_prefix("-- ALTER")).unwrap();
+    await_value(&founder(&cluster, "A"), &format!("ALTER{widen} SELECT 1"), "1");
+    await_value(&terminal(&cluster, "B"), "UPDATE t SET owner = 'A' WHERE owner = 'A' RETURNING owner", "A");
+    await_value(&founder(&cluster, "A"), "ALTER ROLE \"terminal_B\" SET tidemark.sites = 'B'; SELECT 1", "1");
 
     cluster.run(&format!("{DEPLOY} --administrator chief"));
     let read = |stem: &str| {

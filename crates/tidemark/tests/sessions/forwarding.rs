@@ -1,7 +1,10 @@
 //! Transactions that run at the owner of the rows which they write. The simulator has what they cost, and what faults do to them.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
 use super::support::wire::Wire;
-use super::support::{Cluster, eventually};
+use super::support::{Cluster, eventually, http};
 use super::{POSITION, connect_as};
 
 /// B has a real copy of A's sailings, and nobody has one of bookings. Only B may write elsewhere, and not at C.
@@ -191,6 +194,28 @@ fn a_counter_may_change_between_the_owners_answer_and_the_commit() {
     at_a.check(&format!("UPDATE bookings SET voyage = voyage - 10 {row}"), "UPDATE 1; idle");
     wire.check(&format!("{write} {row}; COMMIT"), "UPDATE 1; COMMIT; idle");
     assert_eq!(latest(&mut at_a, &format!("{read} {row}")), "39");
+}
+
+#[test]
+fn the_owners_top_and_metrics_show_what_is_forwarded_to_it() {
+    let (cluster, _, mut wire) = start();
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let began = Instant::now();
+            while !is_over.load(Ordering::Relaxed) && began.elapsed() < Duration::from_secs(90) {
+                wire.query("UPDATE sailings SET free = free WHERE port = 'A' AND voyage = 1").replies();
+            }
+        });
+        eventually(|| cluster.run("top --site A"), |shown| shown.contains("B-1") && shown.contains("Site:Owner A"));
+        assert!(!cluster.run("top --site C").contains("B-1"));
+        is_over.store(true, Ordering::Relaxed);
+    });
+    let metrics = |node| http::request(cluster.node(node)["admin"].as_str().unwrap(), "GET /metrics", &[], "").1;
+    let has = |text: &str, name, label| text.lines().any(|line| line.starts_with(name) && line.contains(label));
+    eventually(|| metrics("B-1"), |text| has(text, "tidemark_forwarded_sent_total", "to=\"A\""));
+    let at_owner = || ["A-1", "A-2", "A-3"].map(metrics).concat();
+    eventually(at_owner, |text| has(text, "tidemark_forwarded_hosted_total", "from=\"B\""));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use tidemark_server::{AUTHORITY_FILE, Secrets, private_files};
 use tidemark_sql::{NAME_BYTES_MAX, literal, quoted};
 
 use crate::out_folder;
+use crate::output::note;
 use crate::survey::Roster;
 
 /// Also writes the SQL that makes the roles, one file a site, in `out/roles`. A site keeps its password from run to run.
@@ -23,15 +24,23 @@ pub fn write(out: &Path, roster: &Roster, authorities: &str) -> anyhow::Result<(
     private_files::replace(&file, &serde_json::to_string_pretty(&passwords)?)?;
 
     out_folder::make_private(&out.join("roles"))?;
+    let mut senders = Vec::new();
     for site in roster.cluster.sites.iter().map(|site| &site.name) {
         let (mut role, password) = (format!("terminal_{site}"), &passwords[site]);
         role.truncate(role.floor_char_boundary(NAME_BYTES_MAX));
-        let sql = format!(
+        let mut sql = format!(
             "CREATE USER {0} PASSWORD {1} IN ROLE tidemark_writer;\nALTER ROLE {0} SET tidemark.sites = {2};\n",
             quoted(&role),
             literal(password),
             literal(site)
         );
+        let destinations = roster.cluster.write_destinations(site);
+        if !destinations.is_empty() {
+            let sites = Vec::from_iter([site].into_iter().chain(destinations).map(String::as_str)).join(",");
+            sql += "-- To let it write at the owners that accept writes from here. Its password then works at those sites too.\n";
+            sql += &format!("-- ALTER ROLE {} SET tidemark.sites = {};\n", quoted(&role), literal(&sites));
+            senders.push(site.as_str());
+        }
         private_files::replace(&out.join("roles").join(format!("{site}.sql")), &sql)?;
 
         let secrets = Secrets { client_user: role, client_password: password.clone(), ..roster.secrets.clone() };
@@ -41,6 +50,13 @@ pub fn write(out: &Path, roster: &Roster, authorities: &str) -> anyhow::Result<(
         out_folder::make_private(&folder.join("tls"))?;
         private_files::replace(&folder.join("dsn"), &format!("{dsn}\n"))?;
         private_files::replace(&folder.join("tls").join(AUTHORITY_FILE), authorities)?;
+    }
+    if !senders.is_empty() {
+        note!(
+            "warning: [accepts_writes] lets {} send writes, but a terminal's role works only at its own site. \
+             The files in `roles` have the line that widens it.",
+            senders.join(", ")
+        );
     }
     Ok(())
 }

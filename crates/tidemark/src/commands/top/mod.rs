@@ -42,7 +42,7 @@ pub struct Arguments {
     #[command(flatten)]
     watched: WatchedArguments,
 
-    /// Ask only this site. May be given more than once
+    /// Show only this site, and the writes that have been forwarded to it. May be given more than once
     #[arg(long = "site", value_name = "SITE")]
     sites: Vec<String>,
 
@@ -120,6 +120,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             _ => bail!("several sites have a connection with the pid {pid}; choose one with --site"),
         };
     }
+    clients.extend(guests_of(&roster, &sites).await);
     let connected = clients.len();
     clients.retain(|client| arguments.all || !client.is_idle());
     if arguments.json {
@@ -167,6 +168,19 @@ async fn list(roster: &Roster, sites: &[String]) -> Survey<Client> {
     .await;
     survey.rows.sort_by(|one, other| one.is_idle().cmp(&other.is_idle()).then(other.age().total_cmp(&one.age())));
     survey
+}
+
+/// The other sites' clients whose transactions have been forwarded to one of these `sites`. Only their own nodes know who they are.
+async fn guests_of(roster: &Roster, sites: &[String]) -> Vec<Client> {
+    let mut senders = roster.site_names();
+    senders.retain(|it| !sites.contains(it) && roster.cluster.write_destinations(it).iter().any(|to| sites.contains(to)));
+    let mut survey = list(roster, &senders).await;
+    if !survey.unasked.is_empty() {
+        note!("warning: any writes that {} have forwarded are missing", survey.missing());
+    }
+    let is_here = |client: &Client| client.wait_sites.iter().flatten().any(|site| sites.contains(site));
+    survey.rows.retain(|client| client.wait_event.as_deref() == Some("Owner") && is_here(client));
+    survey.rows
 }
 
 /// Runs `sql` at all the `sites` at once. `read` gets a site's name and one of its rows, which may name a node that was not asked.
