@@ -14,19 +14,19 @@ pub const CODES: [&str; 2] = ["55T03", "42501"];
 
 pub fn check(records: &[Record], topology: &Topology, anomalies: &mut Anomalies) {
     for record in records.iter().filter(|record| record.request.is_forwarded) {
-        for attempt in &record.attempts {
+        for (index, attempt) in record.attempts.iter().enumerate() {
             let Outcome::Refused(error) = &attempt.outcome else { continue };
             let client = attempt.node.rsplit_once('-').map_or(&*attempt.node, |(site, _)| site);
             let code = error.code.as_str();
             let is_declared = record.request.statements().any(|statement| statement.errors.contains(&code));
-            if CODES.contains(&code) && !is_declared && is_due(&record.request, client, &error.message, topology) != Some(true) {
+            if CODES.contains(&code) && !is_declared && is_due((&record.request, index), client, &error.message, topology) != Some(true) {
                 anomalies.add("a guest was refused without cause", record);
             }
         }
     }
 }
 
-fn is_due(request: &Request, client: &str, message: &str, topology: &Topology) -> Option<bool> {
+fn is_due((request, attempt): (&Request, usize), client: &str, message: &str, topology: &Topology) -> Option<bool> {
     let holdings = |site| Holdings { topology, site };
     let (before, after) = message.rsplit_once("'s rows of ")?;
     let (owner, table) = (before.rsplit(' ').next()?.to_owned(), after.split(' ').next()?);
@@ -40,14 +40,18 @@ fn is_due(request: &Request, client: &str, message: &str, topology: &Topology) -
         return Some(may_go_to(site) && !can_use(site));
     }
     if message.starts_with(&format!("site {client} holds no copy of")) {
-        let only_reads = request.effect() <= Effect::ReadsOrStamps;
+        // A first attempt may have been sent with `tidemark.at` set. Nor can it write after a statement that does not compile.
+        let may_not_compile = request.statements().any(|statement| statement.errors.contains(&"42P01"));
+        let only_reads = request.effect() <= Effect::ReadsOrStamps || request.has_id && attempt == 0 || may_not_compile;
         return Some(only_reads && !holdings(client).held(table).contains(&owner) || may_stray && !can_use(client));
     }
     // The test's cluster file has no line by which a group accepts writes.
     if message.starts_with(&format!("permission denied: site {client} may not write")) {
         return Some(topology.writers(&owner).len() > 1 && !holdings(client).writable().contains(&owner));
     }
-    Some(message.starts_with("permission denied: one transaction may not write") && may_stray)
+    // Such a statement reads a report copy, and the request may have gone after its owner.
+    let reads_report_copy = request.statements().any(|statement| statement.errors.contains(&"55T03"));
+    Some(message.starts_with("permission denied: one transaction may not write") && (may_stray || reads_report_copy))
 }
 
 fn names(request: &Request, owner: &str) -> bool {
@@ -70,7 +74,7 @@ mod tests {
             let (site, bound) = ("SOUTH".into(), Bound::None);
             let request =
                 Request { is_forwarded: true, number: 1, site, style: "", exchanges, has_id: false, always_stamps: true, bound };
-            is_due(&request, "NORTH", message, &topology) == Some(true)
+            is_due((&request, 0), "NORTH", message, &topology) == Some(true)
         };
         let no_copy = |table| format!("site NORTH holds no copy of SOUTH's rows of {table} that this transaction may use");
         assert!(is_due(Effect::Reads, "'SOUTH'", &no_copy("bookings")));

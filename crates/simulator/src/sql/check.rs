@@ -129,8 +129,14 @@ impl Check<'_> {
                             || !may_read(placement, attempt.node.site, request, it)
                     })
                 };
+                // A block then goes after those rows, and can write only where they are.
+                let lacks_first_read = |placement: &&Placement| {
+                    let mut first = request.statements.iter().take_while(|it| !matches!(it, Statement::Receipt { .. }));
+                    first.any(|it| !may_read(placement, attempt.node.site, request, it))
+                };
                 let may_follow_move = code == "55T03" || message.contains("one transaction may not");
                 may_follow_move && has_moved(request, attempt) && self.placements.iter().any(may_part)
+                    || code == "55T03" && request.style.is_interactive && self.placements.iter().any(lacks_first_read)
                     || self.placements.iter().any(is_barred)
             }
             // It has gone after rows that its site lacks, and has written a group's there.
