@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
-use tidemark_core::{Freshness, ReadRequest, SchemaVersion, Snapshot, Step, View};
+use tidemark_core::{Refusal, Freshness, ReadRequest, SchemaVersion, Snapshot, Step, View};
 use tidemark_executor::{End, Guard, Identity, Program, Statement, catch_panic, rights_of};
 use tidemark_sql::temporary::Room;
 use tidemark_sql::{Command, Description, Error, spend_on_statement, split_paying};
@@ -118,6 +118,7 @@ impl Job for Describe {
         if let Some(Program { calls, held_locks, .. }) = &mut self.schema_changes {
             // They may make the session's first temporary table.
             *held_locks = vec![self.room.map_or(Room::WANTED, Room::lock)];
+            let may_be_forwarded = !calls.iter().any(|call| call.statement.changes_schema());
             let (calls, room) = (calls.len(), Room::among(held_locks));
             self.room = room;
             // A snapshot of its own, so that a transaction that is still in one piece stays so.
@@ -137,9 +138,16 @@ impl Job for Describe {
                     }
                     Step::Replay => from = 0,
                     Step::Wait(refusal, awaited) => return Progress::Wait(refusal, awaited),
+                    // A `DO` that belongs at another site changes no schema, or else is refused when it runs.
+                    Step::Refused(Refusal::Stopped(Stop::NotHeld(rows) | Stop::NotOwned(rows)))
+                        if may_be_forwarded && rows.is_users() =>
+                    {
+                        break;
+                    }
                     Step::Refused(refusal) => return attempt.refused(Workload::Write, refusal),
                 }
             }
+            self.schema_changes = None;
         }
         let mut describe = |access: &mut dyn Access| self.describe(attempt, 0, access);
         if let Some(mut past) = runs_at.map(|position| Snapshot::exactly_at(position, now))

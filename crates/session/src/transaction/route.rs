@@ -198,10 +198,12 @@ impl Transaction {
         std::collections::BTreeSet::from_iter(sites).into_iter().collect()
     }
 
-    /// A change of the schema is decided by all sites, and a part of `tidemark each` is for its own site's rows.
+    /// A change of the schema is decided by all sites, and a part of `tidemark each` is for its own site's rows. Only its run
+    /// shows whether a `DO` makes one, so the owner refuses that.
     fn may_be_forwarded(&self) -> bool {
         let is_part = |call: &tidemark_executor::Call| changed(call.settings.as_deref(), WRITE_OWNERS).is_some();
-        self.route.memory.is_some() && !self.has_schema_changes() && !self.program.calls.iter().any(is_part)
+        let stays = |call: &tidemark_executor::Call| call.statement.changes_schema() || is_part(call);
+        self.route.memory.is_some() && !self.program.calls.iter().any(stays)
     }
 
     /// Whether the owner must give the answers, in place of those of this rehearsal.

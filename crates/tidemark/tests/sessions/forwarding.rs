@@ -177,6 +177,25 @@ fn nothing_is_forwarded_without_the_owners_word_nor_for_two_sites_nor_to_change_
 }
 
 #[test]
+fn a_do_is_forwarded_unless_it_changes_the_schema() {
+    let (_cluster, mut at_a, mut wire) = start();
+    let with = |more: &str| format!("DO $$ BEGIN PERFORM book('A', 1); {more} END $$");
+    wire.check(&with(""), "DO; idle");
+    wire.check(&format!("BEGIN; {}", with("")), "BEGIN; DO; open");
+    // Preparing a statement runs the transaction's DDL first.
+    assert_eq!(wire.message(b'P', &[b"\0SELECT name FROM customers\0\0\0"]).message(b'S', &[]).replies().matches('!').count(), 0);
+    wire.check(&format!("{}; COMMIT", with("")), "DO; COMMIT; idle");
+    for change in ["CREATE TABLE more (id integer);", "CREATE ROLE more;"] {
+        wire.check(&with(change), "!42501; idle");
+        wire.check(&format!("BEGIN; DO $$ BEGIN {change} END $$"), "BEGIN; DO; open");
+        wire.check("INSERT INTO customers (name) VALUES ('x')", "!42501; failed");
+        wire.check("COMMIT", "ROLLBACK; idle");
+    }
+    assert_eq!(latest(&mut at_a, BOOKINGS), "3");
+    at_a.check("SELECT * FROM more", "!42P01; idle");
+}
+
+#[test]
 fn a_rollback_to_a_savepoint_may_come_in_one_piece_with_what_it_undoes() {
     let (_cluster, mut at_a, mut wire) = start();
     let block = "BEGIN; SELECT book('A', 1); SAVEPOINT s; SELECT book('A', 2); ROLLBACK TO s; COMMIT";
