@@ -1,7 +1,7 @@
 """together.py [NAME=VALUE]...: bookings in every form beside faults, `apply`, DDL and backups. DEFAULTS has the names.
 
 Calls, blocks, windows, counters, busy columns, MERGE and forwarded writes sell the same few voyages. Each has a request id, is repeated
-at any port, and now and then twice at once. The record is judged against the owners' feeds: P178 to P183.
+at any port, and now and then twice at once. A slot at each port follows the voyages. The record is judged against the owners' feeds: P178 to P183, and P192.
 With control=1 counters' numbers are judged as exact and freshness is waived, and the check must fail.
 """
 
@@ -12,13 +12,15 @@ import itertools
 import json
 import random
 import sys
-import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import psycopg2
 from _limits import must, patiently
-from defaults import cluster, connect, status, tidemark, verdict
+from defaults import cluster, tidemark, verdict
+from follower import Follower
+from mishaps import KINDS, any_node, at_once, strike
 
 DEFAULTS = {
     "seconds": 60,
@@ -28,7 +30,8 @@ DEFAULTS = {
     "calm": 3,
     "control": 0,
     "triggers": 1,
-    "faults": "leader,leader,kill,wipe,pause,node_cut,site_cut,site_pause,site_kill,link,thin",
+    "slots": 1,
+    "faults": KINDS,
 }
 GIVEN = DEFAULTS | {name: int(value) if value.isdigit() else value for name, value in (it.split("=") for it in sys.argv[1:])}
 SITES, VOYAGES, SEATS = "ABC", 3, 100_000
@@ -77,28 +80,6 @@ def ask(connection, text, *values):
     return cursor.fetchall()[0][0] if cursor.description else None
 
 
-def any_node(site):
-    while True:
-        node = random.choice(sites[site]["nodes"])
-        with contextlib.suppress(psycopg2.Error):
-            return connect(sites[site], host=node["host"], port=node["port"], connect_timeout=2)
-        time.sleep(0.1)
-
-
-def at_once(*jobs):
-    def run(job):
-        try:
-            job()
-        except Exception as error:
-            wrong.append(("a client failed", repr(error)))
-
-    threads = [threading.Thread(target=run, args=[job], daemon=True) for job in jobs]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-
-
 def book(connection, id, form, owner, partner, k, **_):
     if form == "call":
         return ask(connection, "SELECT sell(%s, %s, %s, %s), tidemark.request_id(%s)", owner, k, partner, id, id)
@@ -128,7 +109,7 @@ def book(connection, id, form, owner, partner, k, **_):
 def insist(request, site, connections):
     while time.time() < end + 60:
         if site not in connections or connections[site].closed:
-            connections[site] = any_node(site)
+            connections[site] = any_node(sites[site])
         request["attempts"].append(attempt := {"began": time.time(), "site": site})
         try:
             outcome = book(connections[site], **request)
@@ -155,7 +136,7 @@ def client(site):
         request = {"id": f"r{next(numbers)}", "form": random.choice(FORMS), "owner": owner, "partner": partner, "k": k}
         requests.append(request := request | {"attempts": []})
         tries = [connections, others][: 1 + (random.random() < 0.15)]
-        at_once(*[lambda it=it, request=request: insist(request, site, it) for it in tries])
+        at_once(wrong, *[lambda it=it, request=request: insist(request, site, it) for it in tries])
         time.sleep(random.random() / 10)
 
 
@@ -185,28 +166,7 @@ def operator():
 
 
 def nemesis():
-    while GIVEN["faults"] and time.time() < end:
-        time.sleep(0.5 + GIVEN["calm"] * random.random())
-        site, other = random.sample(SITES, 2)
-        node = random.choice(sites[site]["nodes"])["name"]
-        leader, kind = status(folder, site)["leader"] or node, random.choice(GIVEN["faults"].split(","))
-        *steps, cure = {
-            "leader": [f"kill {leader}", f"start {leader}"],
-            "kill": [f"kill {node}", f"start {node}"],
-            "wipe": [f"kill {node}", f"wipe {node}", f"start {node}"],
-            "pause": [f"pause {leader}", f"resume {leader}"],
-            "node_cut": [f"partition {random.choice([leader, node])} rest", "heal"],
-            "site_cut": [f"partition {site} rest", "heal"],
-            "site_pause": [f"pause {site}", f"resume {site}"],
-            "site_kill": [f"kill {site}", f"start {site}"],
-            "link": [f"cut {site} {other}", "heal"],
-            "thin": [f"thin {site} 300", f"thin {site} 0"],
-        }[kind]
-        for step in steps:
-            must(folder, "fault", *step.split())
-        time.sleep(1 + 2 * random.random()), must(folder, "fault", *cure.split())
-        time.sleep(4 if kind == "wipe" else 2 * cure.startswith("start"))
-        counts["faults"] += 1
+    counts["faults"] = strike(folder, sites, GIVEN["faults"], GIVEN["calm"], end)
 
 
 def latest(site, query):
@@ -264,7 +224,15 @@ with cluster(file(), "--memory", "128") as (folder, sites):
         assert latest(site, f"INSERT INTO sailings {seats}; INSERT INTO berths VALUES ('{site}', 0, 0)") == 1
     time.sleep(2)
     end, jobs = time.time() + GIVEN["seconds"], [planner] + [client] * GIVEN["clients"]
-    at_once(nemesis, operator, *[lambda job=job, site=site: job(site) for job in jobs for site in SITES])
+    published = {"sailings": ["port", "k", "free"], "berths": ["port", "k", "plan"]}
+    followers = {it: Follower(it.lower(), published, partial(any_node, sites[it])) for it in SITES * GIVEN["slots"]}
+    assert not followers or patiently(sites["A"], "CREATE PUBLICATION everything FOR TABLE sailings, berths") == -1
+    following = [partial(it.follow, lambda: time.time() > end) for it in followers.values()]
+    at_once(wrong, nemesis, operator, *following, *[partial(job, site) for job in jobs for site in SITES])
+    for follower in followers.values():
+        changes = "SELECT '{0}', position, op, key, new_row FROM tidemark.changes('{0}', '{1}', 0, 1000000)"
+        wrong += follower.judge([row for table in published for it in SITES for row in latest(it, changes.format(table, it))])
+        counts["replicated"] += len(follower.transactions)
     judge(), must(folder, "check")
 kinds = collections.Counter(it[0] for it in wrong)
 verdict(bool(wrong), f"{len(requests)} requests, {dict(sorted(counts.items()))}; {dict(kinds)} {str(wrong[:2])[:1500]}")
