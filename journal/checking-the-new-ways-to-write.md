@@ -80,7 +80,7 @@ Another model then read those edits, and the product's last commits (`51c5e948..
 | The simulator, after a client has moved | Any `55T03`, and any "may not write" of two sites, passed. | The request must write a second owner's rows, or read what that client's site lacks. |
 | The simulator, a forwarded `42501` | It had been narrowed too far: `--forward` seeds 8200109 and 8200166 failed, 2 in 200. In both the owner does not write that group under every placement. | It has that cause, as a local request always had. |
 | The simulator, a forwarded `55T03` | Likewise: seeds 8200280 and 8200442, 2 in 400. A block had begun with a read of a group's rows, of which its site had no copy just then, and so was bound to another member. | A read before the first write counts, if some placement denies the client's site those rows. |
-| The replay test, a guest's `55T03` and `42501` | Nearly any passed. | `judge/guests.rs`: the message must be true of the cluster file, and the request must name the owner that led it astray. Its first run found that [no `DO` was forwarded](bugs/do_is_never_forwarded.md). |
+| The replay test, a guest's `55T03` and `42501` | Nearly any passed. | `judge/guests.rs`: the message must be true of the cluster file, and the request must name the owner that led it astray. Its first runs found that [no `DO` was forwarded](bugs/do_is_never_forwarded.md), and that a block which had tried two sites was told that its own lacked rows which it held. |
 | Amplification | Any number of marks and comparisons passed, so a site that went on hurrying its marks would have. | Marks may double, and comparisons grow by 50 for each pair. Of 658 seeds of `--lines`, two needed either: marks at 1.4 times, and 26 comparisons a pair. The seeds of the first seven were not kept. |
 | The two mends above | They had no tests. | Each has a script in `hot_sessions/forwarding.rs`, which was seen to fail without it. |
 | `busy_columns` | Only `together.py` is weak there. `hot_sessions/windows.rs` demands that the waiver is used, and catches a planted mistake. | Left as it is. |

@@ -40,7 +40,7 @@ pub(super) struct Away {
     pub site: SiteId,
     /// The owner for whose rows it went there.
     pub owner: Option<OwnerId>,
-    /// The rows for which it went there, if it only had to read those, and has written none since.
+    /// The rows for which it left its own site, if it only had to read those, and has written none since.
     pub only_to_read: Option<Fragment>,
     /// Whether its client has had an answer since. It can then go nowhere else.
     pub is_bound: bool,
@@ -136,7 +136,9 @@ impl Transaction {
         let (away, here) = (self.route.away, self.location.site);
         let (fragment, only_to_read) = match *stop {
             Stop::NotOwned(fragment) => (fragment, None),
-            Stop::NotHeld(fragment) if away.is_none_or(Away::is_guess) => (fragment, Some(fragment)),
+            Stop::NotHeld(fragment) if away.is_none_or(Away::is_guess) => {
+                (fragment, away.and_then(|away| away.only_to_read).or(Some(fragment)))
+            }
             _ => return false,
         };
         if away.is_some_and(|away| away.is_bound) || !self.may_be_forwarded() {
