@@ -143,7 +143,9 @@ def judge(site):
             continue
         all_steps = {"after", "before"} if it["form"] == "write_first" else {"after"}
         allowed = {"committed": [all_steps], "failed": [set()], "unknown": [all_steps, set()]}[it["outcome"]]
-        require(steps in allowed and has_finished == (bool(steps) and it["form"] != "look"), "not the effect that was told", it, steps)
+        require(
+            steps in allowed and has_finished == (bool(steps) and it["form"] != "look"), "not the effect that was told", it, steps
+        )
         held[it["job"]] += [it] * bool(steps)
         counts["claims committed"] += bool(steps)
     for one, other in (pair for all_of_job in held.values() for pair in itertools.combinations(all_of_job, 2)):
@@ -151,11 +153,15 @@ def judge(site):
         require(is_apart, "two claims that overlap have both committed", one, other)
     for it in (it for it in hearings if it["site"] == site and it["heard"]):
         first = order.index(it["heard"][0]) if it["heard"][0] in order else 0
-        require(it["heard"] == order[first : first + len(it["heard"])], "not the commits in their order", it["site"], it["heard"][:9])
+        require(
+            it["heard"] == order[first : first + len(it["heard"])], "not the commits in their order", it["site"], it["heard"][:9]
+        )
         require(all(added[id] < it["from"] for id in order[:first]), "a listener missed its first notification", it["site"])
         counts["heard"] += len(it["heard"])
     todo = f"SELECT count(*) FROM (SELECT FROM jobs WHERE port = '{site}' AND done_by IS NULL{{}}) it"
-    require(becomes(lambda: latest(site, todo.format(SKIP)) == latest(site, todo.format("")), 40), "a claim is left for ever", site)
+    require(
+        becomes(lambda: latest(site, todo.format(SKIP)) == latest(site, todo.format("")), 40), "a claim is left for ever", site
+    )
 
 
 def nemesis():

@@ -96,7 +96,10 @@ pub(crate) fn standing(
         let is_withdrawn = withdrawn.iter().any(|it| (it.from, it.number) == (from, number));
         if to != here && Some(to) != owner && !is_withdrawn {
             let error = errors::request_referred(placement.site_name(to));
-            return Ok(Some(Report { referral: Some(Box::new(Referral { from, to, number })), ..Report::failed(error) }));
+            return Ok(Some(Report {
+                referral: Some(Box::new(Referral { from, to, number })),
+                ..Report::failed(error)
+            }));
         }
     }
     Ok(None)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
-use tidemark_core::{Refusal, Freshness, ReadRequest, SchemaVersion, Snapshot, Step, View};
+use tidemark_core::{Freshness, ReadRequest, Refusal, SchemaVersion, Snapshot, Step, View};
 use tidemark_executor::{End, Guard, Identity, Program, Statement, catch_panic, rights_of};
 use tidemark_sql::temporary::Room;
 use tidemark_sql::{Command, Description, Error, spend_on_statement, split_paying};

@@ -19,7 +19,10 @@ pub fn check(records: &[Record], topology: &Topology, anomalies: &mut Anomalies)
             let client = attempt.node.rsplit_once('-').map_or(&*attempt.node, |(site, _)| site);
             let code = error.code.as_str();
             let is_declared = record.request.statements().any(|statement| statement.errors.contains(&code));
-            if CODES.contains(&code) && !is_declared && is_due((&record.request, index), client, &error.message, topology) != Some(true) {
+            if CODES.contains(&code)
+                && !is_declared
+                && is_due((&record.request, index), client, &error.message, topology) != Some(true)
+            {
                 anomalies.add("a guest was refused without cause", record);
             }
         }
@@ -36,7 +39,9 @@ fn is_due((request, attempt): (&Request, usize), client: &str, message: &str, to
     let may_go_to = |site: &str| others().any(|other| topology.writers(other).iter().any(|it| it == site));
     let may_stray = others().any(|other| topology.writers(other) != [request.site.clone()]);
 
-    if let Some((site, _)) = message.strip_prefix("site ").and_then(|it| it.split_once(", where this transaction must run")) {
+    if let Some((site, _)) =
+        message.strip_prefix("site ").and_then(|it| it.split_once(", where this transaction must run"))
+    {
         return Some(may_go_to(site) && !can_use(site));
     }
     if message.starts_with(&format!("site {client} holds no copy of")) {
@@ -72,21 +77,35 @@ mod tests {
         let is_due = |effect, text: &str, message: &str| {
             let exchanges = vec![vec![Action::Query(vec![Statement::new(effect, text, [])])]];
             let (site, bound) = ("SOUTH".into(), Bound::None);
-            let request =
-                Request { is_forwarded: true, number: 1, site, style: "", exchanges, has_id: false, always_stamps: true, bound };
+            let request = Request {
+                is_forwarded: true,
+                number: 1,
+                site,
+                style: "",
+                exchanges,
+                has_id: false,
+                always_stamps: true,
+                bound,
+            };
             is_due((&request, 0), "NORTH", message, &topology) == Some(true)
         };
-        let no_copy = |table| format!("site NORTH holds no copy of SOUTH's rows of {table} that this transaction may use");
+        let no_copy =
+            |table| format!("site NORTH holds no copy of SOUTH's rows of {table} that this transaction may use");
         assert!(is_due(Effect::Reads, "'SOUTH'", &no_copy("bookings")));
         assert!(!is_due(Effect::Reads, "'SOUTH'", &no_copy("sailings")));
         assert!(!is_due(Effect::Stamps, "'SOUTH'", &no_copy("bookings")));
-        let unchecked = |site| format!("site {site}, where this transaction must run, cannot check its read of SOUTH's rows of ledger");
+        let unchecked = |site| {
+            format!("site {site}, where this transaction must run, cannot check its read of SOUTH's rows of ledger")
+        };
         assert!(is_due(Effect::Stamps, "'SHARED', 'SOUTH'", &unchecked("EAST")));
         assert!(!is_due(Effect::Stamps, "'SHARED', 'SOUTH'", &unchecked("SOUTH")));
         assert!(!is_due(Effect::Stamps, "'SOUTH'", &unchecked("EAST")));
         let two = "permission denied: one transaction may not write rows at EAST and SOUTH's rows of ledger";
         assert!(is_due(Effect::Stamps, "'SHARED', 'SOUTH'", two) && !is_due(Effect::Stamps, "'SOUTH'", two));
         let denied = |owner| format!("permission denied: site NORTH may not write {owner}'s rows of pools");
-        assert!(is_due(Effect::Stamps, "'SHARED'", &denied("SHARED")) && !is_due(Effect::Stamps, "'SOUTH'", &denied("SOUTH")));
+        assert!(
+            is_due(Effect::Stamps, "'SHARED'", &denied("SHARED"))
+                && !is_due(Effect::Stamps, "'SOUTH'", &denied("SOUTH"))
+        );
     }
 }

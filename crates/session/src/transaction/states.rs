@@ -247,7 +247,8 @@ impl CheckingRequestId {
     /// The request had no calls, so whatever became of it, the transaction has written nothing.
     pub fn resume(self, submission: Submission) -> State {
         let Self { mut execution, run, program } = self;
-        let report = if let Outcome::Finished(it) = &submission.outcome { encoding::decode(&it.answer).ok() } else { None };
+        let report =
+            if let Outcome::Finished(it) = &submission.outcome { encoding::decode(&it.answer).ok() } else { None };
         if let Some(Report { referral: Some(standing), .. }) = report {
             return execution.withdraw(*standing, Some((run, program)));
         }

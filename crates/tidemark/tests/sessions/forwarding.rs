@@ -183,7 +183,10 @@ fn a_do_is_forwarded_unless_it_changes_the_schema() {
     wire.check(&with(""), "DO; idle");
     wire.check(&format!("BEGIN; {}", with("")), "BEGIN; DO; open");
     // Preparing a statement runs the transaction's DDL first.
-    assert_eq!(wire.message(b'P', &[b"\0SELECT name FROM customers\0\0\0"]).message(b'S', &[]).replies().matches('!').count(), 0);
+    assert_eq!(
+        wire.message(b'P', &[b"\0SELECT name FROM customers\0\0\0"]).message(b'S', &[]).replies().matches('!').count(),
+        0
+    );
     wire.check(&format!("{}; COMMIT", with("")), "DO; COMMIT; idle");
     for change in ["CREATE TABLE more (id integer);", "CREATE ROLE more;"] {
         wire.check(&with(change), "!42501; idle");

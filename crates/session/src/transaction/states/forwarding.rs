@@ -129,7 +129,11 @@ impl Execution {
         State::AskingOwners(Box::new(AskingOwners { execution: self, run, program, lookup, questions }))
     }
 
-    pub(super) fn ask_leader_about_request_id(self, run: Option<Result<FinishedRun, Cause>>, mut program: Program) -> State {
+    pub(super) fn ask_leader_about_request_id(
+        self,
+        run: Option<Result<FinishedRun, Cause>>,
+        mut program: Program,
+    ) -> State {
         if let Some(referring) = self.referrals.for_run_at(None) {
             program.request_id = program.request_id.map(|id| Box::new(id.referring(Some(referring))));
         }

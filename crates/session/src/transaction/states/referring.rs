@@ -79,7 +79,9 @@ impl MovingRequestId {
         let finished = match submission.outcome {
             Outcome::Finished(finished) => finished,
             // It has only read, so it is answered all the same.
-            _ if !execution.transaction.has_tried_to_write && let Some((Some(Ok(run)), _)) = check => {
+            _ if !execution.transaction.has_tried_to_write
+                && let Some((Some(Ok(run)), _)) = check =>
+            {
                 return execution.await_window(run);
             }
             _ if execution.is_recorded_elsewhere => return State::Concluded(Conclusion::InDoubt),

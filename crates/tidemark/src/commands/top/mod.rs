@@ -173,7 +173,8 @@ async fn list(roster: &Roster, sites: &[String]) -> Survey<Client> {
 /// The other sites' clients whose transactions have been forwarded to one of these `sites`. Only their own nodes know who they are.
 async fn guests_of(roster: &Roster, sites: &[String]) -> Vec<Client> {
     let mut senders = roster.site_names();
-    senders.retain(|it| !sites.contains(it) && roster.cluster.write_destinations(it).iter().any(|to| sites.contains(to)));
+    senders
+        .retain(|it| !sites.contains(it) && roster.cluster.write_destinations(it).iter().any(|to| sites.contains(to)));
     let mut survey = list(roster, &senders).await;
     if !survey.unasked.is_empty() {
         note!("warning: any writes that {} have forwarded are missing", survey.missing());
