@@ -89,7 +89,7 @@ fn each_room_of_the_leader_knows_only_those_before_it() {
         &["streams"],
         &["control"],
         &["commit"],
-        &["receive", "choosing", "changing", "outages", "forwarding", "pace"],
+        &["receive", "choosing", "changing", "outages", "forwarding"],
     ];
     let floor = |module: &[String]| match module {
         [leader, room, ..] if leader == "leader" => {

@@ -18,7 +18,6 @@ mod host;
 mod intending;
 mod intents;
 mod outages;
-mod pace;
 mod pending;
 mod receive;
 mod streams;

@@ -3,6 +3,8 @@
 //! Relaying keeps no state and waits for no disk: a packet is already committed at its writer, and a holder that misses
 //! one gets it again from there.
 
+mod patience;
+
 use std::collections::BTreeMap;
 
 use tidemark_base::{Fragment, Lane, SiteId, Stage};

@@ -1,10 +1,10 @@
-//! What the leader tells its node about how long things can wait. All of it only saves work.
+//! How long what comes to the leader can wait, as it tells its node. All of this only saves work.
 
 use std::time::Duration;
 
 use tidemark_base::Moment;
 
-use super::Leader;
+use crate::leader::Leader;
 
 impl Leader {
     /// Whether so many clients write that their entries wait for company. The site then saves what work it can.
