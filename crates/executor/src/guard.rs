@@ -129,6 +129,10 @@ impl<'a> Guard<'a> {
         self.notes = Some(Notes::default());
     }
 
+    pub fn move_notes_to(&mut self, notes: &mut Notes) {
+        self.notes.iter_mut().for_each(|own| std::mem::swap(own, notes));
+    }
+
     pub fn into_notes(self) -> Notes {
         self.notes.unwrap_or_default()
     }

@@ -5,6 +5,7 @@
 
 mod audit;
 mod claims;
+mod columns;
 mod copy_reader;
 pub mod errors;
 mod executor;
@@ -18,8 +19,10 @@ mod request_id;
 mod rights;
 mod run;
 mod stopwatch;
+mod verbatim;
 
 pub use audit::{Auditor, Author, is_large_write};
+pub use columns::Columns;
 pub use copy_reader::{BINARY_SIGNATURE, CopyReader};
 pub use executor::SqlExecutor;
 pub use guard::{Guard, Notes, Read, culprit};

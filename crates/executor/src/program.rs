@@ -23,7 +23,7 @@ use tidemark_sql::{
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
-use crate::{Identity, RequestId};
+use crate::{Columns, Identity, RequestId};
 
 /// A program with more calls than this is sent with each statement only once.
 const UNSHARED_CALLS_MAX: usize = 256;
@@ -85,6 +85,9 @@ pub struct Call {
     /// The answer that the client has been given, which every later run must give too.
     #[n(6)]
     pub seen: Option<Digest>,
+    /// Whether that is the answer itself, and no digest of it. From format 12 on.
+    #[cbor(n(23), default)]
+pub is_seen_verbatim: bool,
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
     #[n(7)]
     pub won: Option<Box<RowVersion>>,
@@ -306,7 +309,7 @@ pub enum End {
 #[derive(Debug, Encode, Decode)]
 pub struct Answer {
     #[n(0)]
-    pub columns: Option<Vec<Column>>,
+    pub columns: Option<Columns>,
     #[cbor(n(1), decode_with = "adapter::list")]
     pub rows: Vec<Vec<Value>>,
     #[n(2)]
@@ -340,6 +343,9 @@ pub struct Answer {
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
+    /// Whether every leader knows of [`Call::is_seen_verbatim`].
+    #[cbor(skip)]
+    pub may_be_verbatim: bool,
     /// If it is set, it has all the rows. See [`crate::Run::may_spool`].
     #[cbor(skip)]
     pub spool: Option<Arc<Spool>>,
@@ -515,6 +521,7 @@ impl Call {
             rows_max: None,
             allows_other_columns: false,
             seen: None,
+            is_seen_verbatim: false,
             won: None,
             guesses: None,
             settings: None,
@@ -593,7 +600,7 @@ impl Report {
 impl Answer {
     /// Roughly the memory that it takes, and so the most that it adds to a report.
     pub fn footprint(&self) -> usize {
-        let columns = self.columns.iter().flatten().map(Column::footprint).sum::<usize>();
+        let columns = self.columns.as_deref().unwrap_or_default().iter().map(Column::footprint).sum::<usize>();
         let taken = self.taken.as_ref().map_or(0, |taken| taken.footprint());
         columns
             + taken

@@ -649,7 +649,10 @@ impl Signature {
     /// A block may have kept no `answers`, and so have no columns. Its repeat fails before it needs any.
     fn recalled(&self, answers: &[u8]) -> End {
         let answers: Vec<Answer> = encoding::decode(answers).unwrap_or_default();
-        End::Prepared(self.parameters.clone(), answers.into_iter().nth(self.call).and_then(|answer| answer.columns))
+        End::Prepared(
+            self.parameters.clone(),
+            answers.into_iter().nth(self.call).and_then(|answer| Some(answer.columns?.to_vec())),
+        )
     }
 }
 

@@ -1,16 +1,16 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use bytes::Bytes;
-use tidemark_base::{Access, Fragment, Stop};
+use tidemark_base::{Access, Format, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{
-    Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag, notifications, take_changed_rows,
+Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Rights, Severity, Shortfall, Tag, notifications, take_changed_rows,
     take_counter_conflict,
 };
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use super::guard::{Guard, Notes};
-use super::{Answer, Call, End, Input, Program, Report, Statement, error_digest, rights};
+use super::{Answer, Call, Columns, End, Input, Program, Report, Statement, error_digest, rights};
 use crate::panics::catch_panic;
 use crate::{CopyReader, errors};
 
@@ -36,11 +36,34 @@ pub struct Run<'a> {
     pub has_counters: bool,
 }
 
+/// What the calls of a run have come to so far.
+struct Tally {
+    answers: Vec<Answer>,
+    answer_bytes: usize,
+    draws: Draws,
+    shortfalls: Vec<(usize, Shortfall)>,
+    asides: Vec<(usize, Shortfall)>,
+}
+
+/// What follows a call.
+enum Next {
+    Call,
+    /// The run stops, and asks for what it has lacked.
+    Values,
+    End(Box<Report>),
+}
+
+impl Tally {
+    fn new(program: &Program) -> Self {
+        let (answers, draws) = (Vec::with_capacity(1), Draws::new(&program.filled_stocks));
+        Self { answers, answer_bytes: 0, draws, shortfalls: Vec::new(), asides: Vec::new() }
+    }
+}
+
 impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
-        let (mut answers, mut answer_bytes) = (Vec::with_capacity(1), 0);
-        let (mut draws, mut shortfalls, mut asides) = (Draws::new(&program.filled_stocks), Vec::new(), Vec::new());
+        let mut tally = Tally::new(program);
         let mut written = crate::audit::Written::new(&program.calls);
         let grantee = match Error::apart(self.admit(program, access))? {
             Ok(grantee) => grantee,
@@ -51,8 +74,10 @@ impl Run<'_> {
             if call.is_outdated.is_some() {
                 continue;
             }
-            draws.begin_statement(call.supply.as_deref());
-            draws.claiming = program.claiming(call, self.is_on_snapshot);
+if call.supply.is_some() || tally.draws.are_used() {
+tally.draws.begin_statement(call.supply.as_deref());
+}
+tally.draws.claiming = program.claiming(call, self.is_on_snapshot);
             let mut context = context_of(program, index, access);
             self.allow_mending(call, access)?;
             // The call before may have ended in a panic.
@@ -60,55 +85,24 @@ impl Run<'_> {
             let mut guard = self.guard(call, access).in_room(program.room());
             let mut guesses = call.guesses.clone();
             let caller = self.caller(program, call, grantee.as_ref(), &mut guesses);
-            let result = as_call(call, || self.call(call, index, caller, &mut draws, &mut context, &mut guard));
+            let result = as_call(call, || self.call(call, index, caller, &mut tally, &mut context, &mut guard));
             written.note(index, &guard);
-            shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
-            asides.extend(draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
-            if has_counter_conflict(call, &result, &mut guard) || asks_for_another_lock(call, index, &shortfalls) {
-                return Ok(Report::new(answers, End::Changed { call: index, reads: guard.into_notes().reads }));
+            let has_conflict = has_counter_conflict(call, &result, &mut guard);
+            let keeps_guesses = self.is_on_snapshot || !program.commit;
+            if result.is_ok()
+                && !has_conflict
+                && !tally.draws.are_used()
+                && self.keep(call, &mut tally, &mut guard, &mut guesses, keeps_guesses)
+            {
+                continue;
             }
-            let drawn_in_vain = result.is_err().then(|| draws.fail_statement()).flatten();
-            let result = match result {
-                // From here on the run only counts the values that it needs.
-                Ok(_) if !shortfalls.is_empty() => continue,
-                Err(Error::Sql(_) | Error::Stop(Stop::ReadOnly)) if !shortfalls.is_empty() => break,
-                Err(Error::Stop(Stop::ReadOnly)) if let Some(objection) = guard.objection() => Err(objection),
-                Err(Error::Stop(stop)) if call.seen.is_some() && is_about_ownership(&stop, &guard) => {
-                    return Ok(Report::new(answers, End::Changed { call: index, reads: guard.into_notes().reads }));
-                }
-                result => Error::apart(result)?,
-            };
-            if call.seen.is_none() {
-                answer_bytes += result.as_ref().map_or_else(SqlError::footprint, Answer::footprint);
+            match self.judge((index, call), (result, has_conflict), &mut tally, guard, guesses, keeps_guesses)? {
+                Next::Call => {}
+                Next::Values => break,
+                Next::End(report) => return Ok(*report),
             }
-            let unused_locks = result.as_ref().map_or_else(|_| draws.take_unused_locks(), |it| it.unused_locks.clone());
-            let end = match (result, call.seen) {
-                (Ok(Answer { unvalidated: indexes, .. }), _) if !indexes.is_empty() => {
-                    End::NeedsValidation { call: index, indexes }
-                }
-                (Ok(answer), Some(seen)) if answer.digest() == seen => continue,
-                (Err(error), Some(seen)) if error_digest(&error) == seen => continue,
-                (result, Some(_)) => end_of_other_answer(index, result.err(), guard),
-                _ if answer_bytes > self.answer_bytes_max => {
-                    End::Failed(errors::answers_too_large(self.answer_bytes_max))
-                }
-                (Err(error), None) => End::Failed(error),
-                (Ok(answer), None) => {
-                    let guesses = guesses.filter(|_| self.is_on_snapshot || !program.commit);
-                    answers.push(with_findings(Answer { guesses, ..answer }, guard));
-                    continue;
-                }
-            };
-            if matches!(end, End::Failed(_)) && !asides.is_empty() {
-                shortfalls = std::mem::take(&mut asides);
-                break;
-            }
-            let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
-            let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
-            let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
-            let taken = draws.claiming.take_taken();
-            return Ok(Report { last_values, unused_locks, guesses, taken, ..Report::new(answers, end) });
         }
+        let Tally { answers, mut shortfalls, asides, .. } = tally;
         if shortfalls.is_empty() && !program.commit {
             shortfalls = asides;
         }
@@ -143,6 +137,89 @@ impl Run<'_> {
         access.begin_step((may_be_undone || program.stays_open.is_some()).then_some(index));
     }
 
+    /// Keeps the latest answer, or drops it if it is as it was seen. Returns false, and leaves it, if the run cannot go on from it.
+    #[inline]
+    fn keep(
+        self,
+        call: &Call,
+        tally: &mut Tally,
+        guard: &mut Guard,
+        guesses: &mut Option<Box<Guesses>>,
+        keeps_guesses: bool,
+    ) -> bool {
+        let answer = tally.answers.last_mut().expect("a call that succeeds has an answer");
+        if !answer.unvalidated.is_empty() {
+            return false;
+        }
+        if call.seen.is_some() {
+            return tally.answers.pop_if(|answer| call.has_seen(answer)).is_some();
+        }
+        let answer_bytes = tally.answer_bytes + answer.footprint();
+        if answer_bytes > self.answer_bytes_max {
+            return false;
+        }
+        (tally.answer_bytes, answer.guesses) = (answer_bytes, guesses.take().filter(|_| keeps_guesses));
+        add_findings(answer, guard);
+        true
+    }
+
+    /// For a call that has failed, has given another answer, or belongs to a run with [`Draws`].
+    #[inline(never)]
+    fn judge(
+        self,
+        (index, call): (usize, &Call),
+        (result, has_conflict): (Result<(), Error>, bool),
+        tally: &mut Tally,
+        mut guard: Guard,
+        mut guesses: Option<Box<Guesses>>,
+        keeps_guesses: bool,
+    ) -> Result<Next, Stop> {
+        tally.shortfalls.extend(tally.draws.take_shortfall().map(|shortfall| (index, shortfall)));
+        tally.asides.extend(tally.draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
+        let may_go_on = result.is_ok() && !has_conflict && tally.shortfalls.is_empty();
+        if may_go_on && self.keep(call, tally, &mut guard, &mut guesses, keeps_guesses) {
+            return Ok(Next::Call);
+        }
+        let Tally { answers, answer_bytes, draws, shortfalls, asides } = tally;
+        let result = result.map(|()| answers.pop().expect("a call that succeeds has an answer"));
+        let mut report = |end| Report::new(std::mem::take(answers), end);
+        if has_conflict || asks_for_another_lock(call, index, shortfalls) {
+            return Ok(Next::End(report(End::Changed { call: index, reads: guard.into_notes().reads }).into()));
+        }
+        let drawn_in_vain = result.is_err().then(|| draws.fail_statement()).flatten();
+        let result = match result {
+            // From here on the run only counts the values that it needs.
+            Ok(_) if !shortfalls.is_empty() => return Ok(Next::Call),
+            Err(Error::Sql(_) | Error::Stop(Stop::ReadOnly)) if !shortfalls.is_empty() => return Ok(Next::Values),
+            Err(Error::Stop(Stop::ReadOnly)) if let Some(objection) = guard.objection() => Err(objection),
+            Err(Error::Stop(stop)) if call.seen.is_some() && is_about_ownership(&stop, &guard) => {
+                return Ok(Next::End(report(End::Changed { call: index, reads: guard.into_notes().reads }).into()));
+            }
+            result => Error::apart(result)?,
+        };
+        let unused_locks = result.as_ref().map_or_else(|_| draws.take_unused_locks(), |it| it.unused_locks.clone());
+        let end = match (result, call.seen) {
+            (Ok(Answer { unvalidated: indexes, .. }), _) if !indexes.is_empty() => {
+                End::NeedsValidation { call: index, indexes }
+            }
+            (Err(error), Some(seen)) if !call.is_seen_verbatim && error_digest(&error) == seen => {
+                return Ok(Next::Call);
+            }
+            (result, Some(_)) => end_of_other_answer(index, result.err(), guard),
+            (Err(error), None) if *answer_bytes + error.footprint() <= self.answer_bytes_max => End::Failed(error),
+            (_, None) => End::Failed(errors::answers_too_large(self.answer_bytes_max)),
+        };
+        if matches!(end, End::Failed(_)) && !asides.is_empty() {
+            *shortfalls = std::mem::take(asides);
+            return Ok(Next::Values);
+        }
+        let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
+        let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
+        let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
+        let taken = draws.claiming.take_taken();
+Ok(Next::End(Report { last_values, unused_locks, guesses, taken, ..report(end) }.into()))
+    }
+
     /// What must hold before any of its calls.
     fn admit(&self, program: &Program, access: &mut dyn Access) -> Result<Option<Grantee>, Error> {
         if let Some((room, holder)) = program.room().zip(program.lock_holder) {
@@ -156,7 +233,7 @@ impl Run<'_> {
         program: &Program,
         call: &'call Call,
         grantee: Option<&'call tidemark_sql::Grantee>,
-        guesses: &'call mut Option<Box<tidemark_sql::Guesses>>,
+        guesses: &'call mut Option<Box<Guesses>>,
     ) -> Caller<'call> {
         // An answer that has been seen is only compared. One under a request id may have to be kept.
         let may_spool = call.seen.is_some() || self.may_spool && program.request_id.is_none();
@@ -186,20 +263,22 @@ impl Run<'_> {
         let is_mending = self.rights.level == Group::Administrator && is_asked() && !is_forwarded(access);
         access.use_unaccepted_rows(is_mending);
         let away = is_mending.then(|| changed(call.settings.as_deref(), WITHOUT_SITES)).flatten();
-        let away = away.into_iter().flat_map(|names| names.split(','));
-        access.read_without(away.filter_map(|name| access.placement().site_named(name)).collect());
+        let named = |names: &str| names.split(',').filter_map(|name| access.placement().site_named(name)).collect();
+        access.read_without(away.map_or_else(Vec::new, named));
         if !is_mending && access.placement().is_retired(access.site()) { Err(Stop::Retired) } else { Ok(()) }
     }
 
+    /// Adds its answer to the `tally`, if it succeeds.
     fn call(
         self,
         call: &Call,
         index: usize,
         caller: Caller,
-        draws: &mut Draws,
+        tally: &mut Tally,
         context: &mut Context,
         access: &mut dyn Access,
-    ) -> Result<Answer, Error> {
+    ) -> Result<(), Error> {
+        let Tally { answers, draws, .. } = tally;
         // PostgreSQL refuses these even if they would change no row. The engine refuses a part of `tidemark each`, once it has judged it.
         if call.read_only
             && changed(call.settings.as_deref(), WRITE_OWNERS).is_none()
@@ -229,32 +308,34 @@ impl Run<'_> {
         let caller = Caller { plan, ..caller };
         let tidemark_sql::Answer { description, rows, spool, tag, notices, won, unvalidated, shown } =
             self.execute(call, caller, context, access)?;
-        let last_values = draws.end_statement(access).map(Box::new);
+        let last_values = draws.are_used().then(|| draws.end_statement(access)).flatten().map(Box::new);
         if let Some(clock) = context.clock_reached {
             access.scratch().set(Bytes::from_static(CLOCK), Some(clock.0.to_be_bytes().to_vec().into()));
         }
-        let (columns, locks_rows) = (description.columns.clone(), description.locks_rows);
+        let locks_rows = description.locks_rows;
         if locks_rows && call.read_only {
             return Err(errors::read_only("SELECT FOR UPDATE").into());
         }
         if locks_rows && !self.rights.may_write() {
             return Err(errors::denied(Group::Writer).into());
         }
-        if !call.fits(columns.as_deref()) {
+        if !call.fits(description.columns.as_deref()) {
             return Err(errors::result_type_changed().into());
         }
-        let (can_write, counters_seen) =
-            (!call.read_only && (description.can_write || description.draws), draws.take_counters_seen());
-        Ok(Answer {
-            columns,
+        let can_write = !call.read_only && (description.can_write || description.draws);
+        let (counters_seen, unused_locks) =
+            if draws.are_used() { (draws.take_counters_seen(), draws.take_unused_locks()) } else { (None, None) };
+        let changed_rows = take_changed_rows(access);
+        answers.push(Answer {
             rows,
             spool,
             tag,
             notices,
             last_values,
-            unused_locks: draws.take_unused_locks(),
+            unused_locks,
             watched_as: (locks_rows && rows_max.is_some()).then_some(call_number),
-            changed_rows: Some(take_changed_rows(access)).filter(|it| !it.is_empty()),
+            changed_rows,
+            may_be_verbatim: self.is_on_snapshot && access.format() >= Format::TWELVE,
             rows_written: None,
             guesses: None,
             taken: draws.claiming.take_taken(),
@@ -268,7 +349,9 @@ impl Run<'_> {
             notes: Notes::default(),
             won,
             unvalidated,
-        })
+            columns: Columns::of(description),
+        });
+        Ok(())
     }
 
     fn execute(
@@ -338,12 +421,12 @@ impl Run<'_> {
 }
 
 /// A run that has been stopped may have seen any data, so its conflict counts for nothing.
-fn has_counter_conflict(call: &Call, result: &Result<Answer, Error>, access: &mut dyn Access) -> bool {
+fn has_counter_conflict(call: &Call, result: &Result<(), Error>, access: &mut dyn Access) -> bool {
     call.settings.is_some() && take_counter_conflict(access) && !matches!(result, Err(Error::Stop(_)))
 }
 
 /// Whether its client has been told which locks it took and released, and now it asks for another.
-fn asks_for_another_lock(call: &Call, index: usize, shortfalls: &[(usize, tidemark_sql::Shortfall)]) -> bool {
+fn asks_for_another_lock(call: &Call, index: usize, shortfalls: &[(usize, Shortfall)]) -> bool {
     call.seen.is_some() && matches!(shortfalls, [(at, it)] if *at == index && !it.lacks_values())
 }
 
@@ -439,12 +522,11 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
 }
 
 /// Adds what `guard` has seen the call do.
-fn with_findings(answer: Answer, guard: Guard) -> Answer {
-    let is_reported = |&rows: &u64| rows >= REPORTED_ROWS_MIN || is_forwarded(&guard) && (rows > 0 || answer.can_write);
-    let rows_written = Some(guard.rows_written).filter(is_reported);
-    let (has_written, notes) = (guard.has_written_any, guard.into_notes());
-    let is_fruitless = answer.is_fruitless && !has_written && (answer.can_change_rows || notes.for_update.is_empty());
-    Answer { rows_written, notes, is_fruitless, ..answer }
+fn add_findings(answer: &mut Answer, guard: &mut Guard) {
+    let is_reported = |&rows: &u64| rows >= REPORTED_ROWS_MIN || is_forwarded(guard) && (rows > 0 || answer.can_write);
+    answer.rows_written = Some(guard.rows_written).filter(is_reported);
+    guard.move_notes_to(&mut answer.notes);
+    answer.is_fruitless &= !guard.has_written_any && (answer.can_change_rows || answer.notes.for_update.is_empty());
 }
 
 /// Runs `work` in the time zone of `call`, and catches a panic.

@@ -389,7 +389,7 @@ impl Replies {
                 Gap::Answer(gap) => {
                     let answer = answers.next().expect("each gap has an answer");
                     if let Style::DescribedPortal(_, description) = &gap.style
-                        && description.columns != answer.columns
+                        && description.columns.as_deref() != answer.columns.as_deref()
                     {
                         replaced = Some(description.clone());
                     }
@@ -488,7 +488,12 @@ impl Replies {
                 return reply::command_complete(&mut self.output, Tag::Copy((answer.rows.len() + spooled) as u64));
             }
             Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
-                let kept = self.keep(answer.columns, Some(answer.tag), answer.rows, answer.spool);
+                let kept = self.keep(
+                    answer.columns.as_deref().map(<[_]>::to_vec),
+                    Some(answer.tag),
+                    answer.rows,
+                    answer.spool,
+                );
                 let kept = Unfetched { text_style, ..kept };
                 self.watched.extend(answer.watched_as.map(|call| (call, kept.last_changed.clone())));
                 *cursor.lock() = Some(kept);

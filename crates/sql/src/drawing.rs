@@ -18,6 +18,7 @@ mod aside;
 mod errands;
 mod last_values;
 mod later;
+mod lazy;
 mod locks;
 mod told;
 
@@ -33,6 +34,7 @@ pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
 pub use self::last_values::LastValues;
 pub use self::later::LaterDraws;
+pub use self::lazy::Draws;
 pub(crate) use self::told::furthest_elsewhere;
 pub use self::told::{tell_counters, untold_counters};
 use crate::activity::{Errand, ErrandsDone};
@@ -215,9 +217,9 @@ pub struct Reserved {
     pub epoch: u32,
 }
 
-/// The sequences' side of one run of a transaction.
+/// What [`Draws`] has, once it is used.
 #[derive(Default)]
-pub struct Draws {
+pub struct Drawn {
     /// What is left of the current statement's.
     supply: Supply,
     shortfall: Shortfall,
@@ -235,7 +237,7 @@ pub struct Draws {
     counters_seen: Option<Box<CountersSeen>>,
     /// What it has drawn after a `setval`, and has not been set aside.
     asides: Vec<Demand>,
-    pub claiming: crate::claims::Claiming,
+    
 }
 
 impl Supply {
@@ -423,13 +425,7 @@ impl Demand {
     }
 }
 
-impl Draws {
-    /// For a transaction whose draws have filled the stocks of these sequences.
-    #[inline]
-    pub fn new(filled_stocks: &BTreeSet<u32>) -> Self {
-        Self { filled_stocks: filled_stocks.clone(), ..Self::default() }
-    }
-
+impl Drawn {
     #[inline]
     pub fn begin_statement(&mut self, supply: Option<&Supply>) {
         self.supply = supply.cloned().unwrap_or_default();

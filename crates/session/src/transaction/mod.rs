@@ -471,7 +471,8 @@ impl Transaction {
             let is_lookup = || answer.is_lookup || answer.notes.reads.is_empty() && call.statement.is_ping();
             interactive.lookups += usize::from(interactive.lookups == index && is_lookup());
             interactive.note_answered(answer);
-            (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
+            call.see(answer);
+            call.won = answer.won.take().map(Box::new);
             (call.guesses, call.shown) = (answer.guesses.take(), answer.shown.take());
             call.taken.clone_from(&answer.taken);
             interactive.has_written |= call.taken.is_some();
@@ -507,7 +508,7 @@ impl Transaction {
     /// Whether the answers that an earlier attempt left can stand for those to all its calls. If it has had others of its own, it
     /// may still be led to its `ending`, where it shows whether it is that request at all.
     fn is_answered_by(&self, answers: &[Answer], ending: Ending) -> bool {
-        let is_same = |(call, answer): (&Call, &Answer)| call.seen.is_none_or(|seen| seen == answer.digest());
+        let is_same = |(call, answer): (&Call, &Answer)| call.seen.is_none() || call.has_seen(answer);
         let fits = |(call, answer): (&Call, &Answer)| call.fits(answer.columns.as_deref());
         (ending == Ending::StayOpen || self.program.calls.iter().zip(answers).all(is_same))
             && answers.len() == self.program.calls.len()

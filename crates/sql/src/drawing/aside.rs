@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::Access;
 
 use super::{
-    Demand, Draws, Reserved, SetCounters, Shortfall, Stored, Supply, counter, draw_directly, is_own, moved_to,
+    Demand, Drawn, Reserved, SetCounters, Shortfall, Stored, Supply, counter, draw_directly, is_own, moved_to,
     others_counter, overtaken, read, set_value, write,
 };
 use crate::catalog::{Block, Catalog, Counter, Sequence};
@@ -122,7 +122,7 @@ impl Demand {
     }
 }
 
-impl Draws {
+impl Drawn {
     /// Returns what must be set aside if the statement's answer is shown without a commit.
     #[inline]
     pub fn take_asides(&mut self) -> Option<Shortfall> {

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::Draws;
+use super::Drawn;
 use crate::activity::{Errand, Listing, Signal, Topic};
 
-impl Draws {
+impl Drawn {
     /// None if the session has yet to fetch it.
     pub(crate) fn listing(&mut self, topic: Topic) -> Option<Arc<Listing>> {
         let listing = self.supply.errands.as_ref().and_then(|done| Some(done.listings.get(&topic)?.0.clone()));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::{Draws, Sequence, SetCounters};
+use super::{Drawn, Sequence, SetCounters};
 use crate::error::{Checked, unsupported};
 
 /// Stands for a sequence that is not known. None has this serial.
@@ -62,7 +62,7 @@ impl LastValues {
     }
 }
 
-impl Draws {
+impl Drawn {
     /// Notes a value for `currval`, and for `lastval` too if it `was_drawn`.
     pub(crate) fn note(&mut self, sequence: &Sequence, value: i64, was_drawn: bool) {
         self.current.by_serial.insert(sequence.serial, (value, sequence.made_by));

@@ -2,10 +2,10 @@
 
 use tidemark_value::Timestamp;
 
-use super::Draws;
+use super::Drawn;
 use crate::advisory::LockCall;
 
-impl Draws {
+impl Drawn {
     /// None if the session has yet to make the call.
     pub(crate) fn lock_result(&mut self, call: LockCall) -> Option<(bool, Timestamp)> {
         let made = self.supply.locks.iter().position(|&(made, ..)| made == call);

@@ -26,15 +26,19 @@ const WATCHED_TABLE: &[u8] = b"watched table";
 const CHANGED: &[u8] = b"watched change";
 
 /// By the number of an earlier call, the last row of its answer that the latest call has changed. Rows count from 1.
-pub fn take_changed_rows(access: &mut dyn Access) -> BTreeMap<u64, u64> {
+#[inline]
+pub fn take_changed_rows(access: &mut dyn Access) -> Option<BTreeMap<u64, u64>> {
+    if has_watched_rows(access) { take_entries(access) } else { None }
+}
+
+#[cold]
+fn take_entries(access: &mut dyn Access) -> Option<BTreeMap<u64, u64>> {
     let mut changed = BTreeMap::new();
-    if has_watched_rows(access) {
-        for (key, call, row) in entries(CHANGED, access) {
-            access.scratch().replace(key, None);
-            changed.insert(call, row);
-        }
+    for (key, call, row) in entries(CHANGED, access) {
+        access.scratch().replace(key, None);
+        changed.insert(call, row);
     }
-    changed
+    Some(changed).filter(|it| !it.is_empty())
 }
 
 /// Must precede each write.
