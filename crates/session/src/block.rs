@@ -108,6 +108,12 @@ impl Block {
         self.lack_of_room.take_if(|_| bytes > ENDING_BYTES_MAX).map_or(Ok(()), Err)
     }
 
+    /// Counts several messages, if they all fit.
+    pub fn has_room_for_messages(&mut self, bytes: usize) -> bool {
+        self.lack_of_room = None;
+        self.reserve(bytes).is_ok()
+    }
+
     /// Counts memory that is kept until the transaction ends, or else refuses it.
     pub fn reserve(&mut self, bytes: usize) -> Result<()> {
         if self.memory.bytes() + bytes > self.bytes_max {

@@ -77,7 +77,11 @@ impl<Repetition> Default for Locks<Repetition> {
 
 impl<Repetition> Locks<Repetition> {
     /// Its name at the site and its locks, if it has any.
+    #[inline]
     pub fn held(&self) -> (Option<u64>, Vec<Lock>) {
+        if self.holds.is_empty() {
+            return (None, Vec::new());
+        }
         let locks = Vec::from_iter(BTreeSet::from_iter(self.holds.iter().map(|hold| hold.lock)));
         (self.holder.filter(|_| !locks.is_empty()), locks)
     }

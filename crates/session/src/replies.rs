@@ -415,6 +415,42 @@ impl Replies {
         replaced
     }
 
+    /// Whether there is no gap, or only one at the end, for an answer that is short and has nothing but rows.
+    #[inline]
+    pub fn can_fill_at_once(&self, answers: &[Answer]) -> bool {
+        let ([answer], [(offset, Gap::Answer(gap))]) = (answers, &self.gaps[..]) else {
+            return answers.is_empty() && self.gaps.is_empty();
+        };
+        let is_styled = match &gap.style {
+            Style::Simple { .. } | Style::Portal(_) => true,
+            Style::DescribedPortal(_, description) => description.columns.as_deref() == answer.columns.as_deref(),
+            _ => false,
+        };
+        is_styled
+            && *offset == self.output.len()
+            && !gap.text_style.has_iso_intervals
+            && answer.spool.is_none()
+            && answer.notices.is_empty()
+            && answer.changed_rows.is_none()
+            && answer.footprint() < GRAIN_BYTES
+    }
+
+    /// As [`Self::fill_gaps`], if it [can](Self::can_fill_at_once).
+    pub fn fill_at_once(&mut self, answer: &Answer) {
+        let Some((_, Gap::Answer(gap))) = self.gaps.pop() else { unreachable!("each answer has a gap") };
+        let (out, columns) = (&mut self.output, answer.columns.as_deref().unwrap_or_default());
+        let (formats, is_described) = match &gap.style {
+            Style::Portal(formats) => (formats, false),
+            Style::DescribedPortal(formats, _) => (formats, true),
+            _ => (&Formats::Text, answer.columns.is_some()),
+        };
+        if is_described {
+            reply::row_description(out, columns, formats);
+        }
+        gap.text_style.zone.apply(|| answer.rows.iter().for_each(|row| reply::data_row(out, row, columns, formats)));
+        reply::completion(out, answer.tag);
+    }
+
     /// Text is the same in both formats.
     pub fn write_settings(&mut self, row: Vec<Shown>, show: impl Fn(&str) -> Option<String>) {
         let row = Vec::from_iter(row.into_iter().map(|shown| match shown {
@@ -520,7 +556,7 @@ impl Replies {
             .await;
         }
         if has_tag {
-            reply::command_complete(&mut self.output, answer.tag);
+            reply::completion(&mut self.output, answer.tag);
         }
     }
 

@@ -20,7 +20,7 @@ use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::locks::Locks;
 use crate::retries::Retries;
 use crate::transaction::{
-    self, AwaitingWindow, Cause, Conclusion, Confirming, Ending, State, Transaction, is_missing_name,
+    self, AwaitingWindow, Cause, Conclusion, Confirming, Ending, LocalResult, State, Transaction, is_missing_name,
 };
 use crate::validation::{Validations, Verdicts};
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, Watch, errors, request_for};
@@ -73,6 +73,16 @@ pub struct Runner<H: Host> {
     ending_leases: Vec<H::Lease>,
 }
 
+/// An execution that must wait for something.
+pub struct Unfinished {
+    state: State,
+    /// If it is still running.
+    tried: Option<Tried<LocalResult>>,
+    ending: Ending, answered: usize, claimant: u64, may_be_repeat: bool, limit: TimeLimit, }
+
+/// The first attempt at a job, and the view that it was made on.
+type Tried<T> = (Arc<View>, Progress<T>);
+
 impl<H: Host> Runner<H> {
     pub fn new(
         host: H,
@@ -116,17 +126,28 @@ impl<H: Host> Runner<H> {
     /// Runs a transaction's unanswered calls, as [`Transaction::execute`]. Also says whether it was sent to the leader.
     pub async fn execute(
         &mut self,
+        transaction: Box<Transaction>,
+        ending: Ending,
+        is_block: bool,
+        newest_seen: Position,
+        limit: TimeLimit,
+    ) -> (Conclusion, bool) {
+        match self.begin(transaction, ending, is_block, newest_seen, limit) {
+            Ok(conclusion) => (conclusion, false),
+            Err(unfinished) => self.finish(unfinished).await,
+        }
+    }
+
+    /// Does as much of [`Self::execute`] as needs no wait. For most reads, and most statements of a block, that is all.
+    #[inline]
+    pub fn begin(
+        &mut self,
         mut transaction: Box<Transaction>,
         ending: Ending,
         is_block: bool,
         newest_seen: Position,
-        mut limit: TimeLimit,
-    ) -> (Conclusion, bool) {
-        if !self.ending_leases.is_empty() {
-            let half = TimeLimit { timeout: limit.timeout.map(|timeout| timeout / 2), ..limit };
-            Box::pin(self.end_leases(half)).await;
-            limit.restart_defaults(self.host.now());
-        }
+        limit: TimeLimit,
+    ) -> Result<Conclusion, Box<Unfinished>> {
         // First, since a transaction with such a demand must not be sent back to an older prefix.
         transaction.stay_after(self.locks.last_taken_at());
         if !transaction.has_answered() {
@@ -142,10 +163,36 @@ impl<H: Host> Runner<H> {
             self.retries.learn_from(&transaction, &view, &self.shared.forecast, limit.began);
         }
         transaction.set_locks(self.locks.held());
+
         let answered = transaction.answered();
         let (claimant, may_be_repeat) = (transaction.claimant(), transaction.has_request_id());
-        let state = transaction.execute(ending, is_block, newest_seen, limit.began);
-        let (mut conclusion, was_sent) = self.drive(state, limit).await;
+let unfinished = |state, tried| Err(Box::new(Unfinished { state, tried, ending, answered, claimant, may_be_repeat, limit }));
+        let mut running = match transaction.execute(ending, is_block, newest_seen, limit.began) {
+            State::Running(running) if self.ending_leases.is_empty() => running,
+            state => return unfinished(state, None),
+        };
+        let Some(view) = self.host.view() else { return unfinished(State::Running(running), None) };
+        let state = match self.attempt_inline(&mut running, &view, limit.began, limit) {
+            Progress::Done(result) => running.resume(result),
+            progress => return unfinished(State::Running(running), Some((view, progress))),
+        };
+        match state {
+            State::Concluded(mut conclusion) if !self.locks.has_unsettled_calls() => {
+                self.note_conclusion(&mut conclusion, false, limit);
+                Ok(conclusion)
+            }
+            state => unfinished(state, None),
+        }
+    }
+
+    pub async fn finish(&mut self, unfinished: Box<Unfinished>) -> (Conclusion, bool) {
+        let Unfinished { state, tried, ending, answered, claimant, may_be_repeat, mut limit } = *unfinished;
+        if !self.ending_leases.is_empty() {
+            let half = TimeLimit { timeout: limit.timeout.map(|timeout| timeout / 2), ..limit };
+            Box::pin(self.end_leases(half)).await;
+            limit.restart_defaults(self.host.now());
+        }
+        let (mut conclusion, was_sent) = self.drive(state, tried, limit).await;
         if let Conclusion::Committed(results) = &conclusion
             && let Some(claim) = self.claim.take_if(|_| was_sent)
         {
@@ -157,18 +204,29 @@ impl<H: Host> Runner<H> {
             Ending::Commit if was_sent && !may_be_repeat && matches!(conclusion, Conclusion::Committed(_)) => {
                 self.claims = None
             }
-            _ => {}
-        }
-        self.failed_under = matches!(conclusion, Conclusion::Failed(..)).then_some(limit);
+            _ => {} }
         if self.locks.has_unsettled_calls() {
             Box::pin(self.conclude_lock_calls(&conclusion, answered)).await;
         }
-        self.trips.note(&conclusion, was_sent, &self.shared.forwarded);
-        self.retries.conclude(&mut conclusion, was_sent, &self.shared.forecast, self.host.now());
+        self.note_conclusion(&mut conclusion, was_sent, limit);
         (conclusion, was_sent)
     }
 
-    async fn drive(&mut self, mut state: State, mut limit: TimeLimit) -> (Conclusion, bool) {
+    #[inline]
+    fn note_conclusion(&mut self, conclusion: &mut Conclusion, was_sent: bool, limit: TimeLimit) {
+        self.failed_under = matches!(conclusion, Conclusion::Failed(..)).then_some(limit);
+        if !matches!(conclusion, Conclusion::Open(..)) {
+            self.trips.note(conclusion, was_sent, &self.shared.forwarded);
+            self.retries.conclude(conclusion, was_sent, &self.shared.forecast, self.host.now());
+        }
+    }
+
+    async fn drive(
+        &mut self,
+        mut state: State,
+        mut tried: Option<Tried<LocalResult>>,
+        mut limit: TimeLimit,
+    ) -> (Conclusion, bool) {
         let mut was_sent = false;
         loop {
             if let State::Drawing(drawing) = &mut state
@@ -179,7 +237,7 @@ impl<H: Host> Runner<H> {
             }
             let _waiting = state.wait().map(|wait| self.watch.waiting(wait, None));
             state = match state {
-                State::Running(running) => match self.run_job(running, limit).await {
+                State::Running(running) => match self.go_on_with_job(running, tried.take(), limit).await {
                     Ok((running, result)) => running.resume(result),
                     Err(error) => State::failed(error),
                 },
@@ -372,30 +430,46 @@ impl<H: Host> Runner<H> {
     }
 
     /// Attempts `job` until it is done or refused, or has waited for as long as it may.
-    pub async fn run_job<J: Job>(&mut self, mut job: J, limit: TimeLimit) -> Result<(J, J::Output)> {
+    pub fn run_job<J: Job>(&mut self, job: J, limit: TimeLimit) -> impl Future<Output = Result<(J, J::Output)>> {
+        self.go_on_with_job(job, None, limit)
+    }
+
+    #[inline]
+    fn attempt_inline<J: Job>(
+        &self,
+        job: &mut J,
+        view: &View,
+        now: Moment,
+        time_limit: TimeLimit,
+    ) -> Progress<J::Output> {
+        let budget = Budget { sender: self.sender, ..INLINE_BUDGET };
+        job.attempt(&Attempt { shared: &self.shared, view, now, budget, pool: None, time_limit })
+    }
+
+    async fn go_on_with_job<J: Job>(
+        &mut self,
+        mut job: J,
+        mut tried: Option<Tried<J::Output>>,
+        limit: TimeLimit,
+    ) -> Result<(J, J::Output)> {
         let (mut pool, mut longest_attempt) = (None, Duration::ZERO);
         loop {
-            let mut tried_at = self.host.now();
-            let Some(view) = self.host.view() else {
+            let mut tried_at = if tried.is_some() { limit.began } else { self.host.now() };
+            let (view, progress) = tried.take().unzip();
+            let Some(view) = view.or_else(|| self.host.view()) else {
                 Box::pin(self.await_view(None, tried_at, limit.excusing(longest_attempt))).await?;
                 continue;
             };
-            let progress;
-            (job, progress) = match pool {
-                Some(pool) => {
-                    let began = tried_at;
-                    let attempted = Box::pin(self.attempt_in_background(job, view.clone(), pool, limit)).await?;
-                    tried_at = self.host.now();
+            let progress = match (progress, pool) {
+                (Some(progress), _) => progress,
+                (None, Some(pool)) => {
+                    let (began, progress) =
+                        (tried_at, Box::pin(self.attempt_in_background(job, view.clone(), pool, limit)).await?);
+                    (job, tried_at) = (progress.0, self.host.now());
                     longest_attempt = longest_attempt.max(tried_at.since(began));
-                    attempted
+                    progress.1
                 }
-                None => {
-                    let (shared, now) = (&*self.shared, tried_at);
-                    let budget = Budget { sender: self.sender, ..INLINE_BUDGET };
-                    let attempt = Attempt { shared, view: &view, now, budget, pool, time_limit: limit };
-                    let progress = job.attempt(&attempt);
-                    (job, progress)
-                }
+                (None, None) => self.attempt_inline(&mut job, &view, tried_at, limit),
             };
             match progress {
                 Progress::Done(output) => return Ok((job, output)),

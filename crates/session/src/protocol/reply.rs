@@ -2,7 +2,7 @@
 
 use bytes::BufMut;
 use pgwire::messages::response::TransactionStatus;
-use tidemark_sql::Column;
+use tidemark_sql::{Column, Tag};
 use tidemark_value::{SqlError, Type, Value, wire};
 
 pub const PARSE_COMPLETE: u8 = b'1';
@@ -113,6 +113,26 @@ pub fn command_complete(out: &mut Vec<u8>, tag: impl std::fmt::Display) {
     message(out, b'C', |out| write!(out, "{tag}\0").expect("a vector takes every write"));
 }
 
+pub fn command_words(out: &mut Vec<u8>, tag: &str) {
+    message(out, b'C', |out| string(out, tag));
+}
+
+/// As [`command_complete`], without the machinery of formatting for the usual tags.
+pub fn completion(out: &mut Vec<u8>, tag: Tag) {
+    let (words, count) = match tag {
+        Tag::Select(count) => ("SELECT ", count),
+        Tag::Insert(count) => ("INSERT 0 ", count),
+        Tag::Update(count) => ("UPDATE ", count),
+        Tag::Delete(count) => ("DELETE ", count),
+        _ => return command_complete(out, tag),
+    };
+    message(out, b'C', |out| {
+        out.extend_from_slice(words.as_bytes());
+        out.extend_from_slice(itoa::Buffer::new().format(count).as_bytes());
+        out.push(0);
+    });
+}
+
 pub fn parameter_description(out: &mut Vec<u8>, oids: &[u32]) {
     message(out, b't', |out| {
         out.put_u16(oids.len() as u16);
@@ -207,6 +227,9 @@ pub fn report(out: &mut Vec<u8>, severity: Severity, error: &SqlError) {
 fn field(out: &mut Vec<u8>, value: &Value, of: Type, binary: bool) {
     match value {
         Value::Null => out.put_i32(-1),
+        &Value::Int(number) if !binary => {
+            with_length(out, 0, |out| out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()))
+        }
         _ if binary => with_length(out, 0, |out| wire::write_binary(value, of, out)),
         _ => with_length(out, 0, |out| wire::write_text(value, out)),
     }

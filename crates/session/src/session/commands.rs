@@ -43,13 +43,8 @@ impl<H: Host> Session<H> {
             }
             Command::Show(name) => self.show(name.as_deref(), protocol).map(|()| "SHOW")?,
             Command::Setting(calls) => self.call_settings(calls, parameters, protocol).map(|()| "SELECT 1")?,
-            Command::Begin { modes, start } => {
-                self.begin(*modes)?;
-                if *start { "START TRANSACTION" } else { "BEGIN" }
-            }
-            Command::Commit if self.block.status != BlockStatus::Failed => {
-                self.end_block(Ending::Commit).await.map(|()| "COMMIT")?
-            }
+            Command::Begin { modes, start } => return Ok(self.begin_block(*modes, *start)?),
+            Command::Commit if self.block.status != BlockStatus::Failed => return Ok(self.commit_block().await?),
             Command::Commit | Command::Rollback => self.end_block(Ending::Rollback).await.map(|()| "ROLLBACK")?,
             Command::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
             Command::Release(name) => {
@@ -109,7 +104,7 @@ impl<H: Host> Session<H> {
             Command::Unlisten(channel) => self.change_listening(Change::Unlisten(channel.clone()))?,
             Command::Deallocate(name) => self.deallocate(name.as_deref())?,
         };
-        reply::command_complete(&mut self.replies.output, tag);
+        reply::command_words(&mut self.replies.output, tag);
         Ok(())
     }
 
@@ -127,12 +122,21 @@ impl<H: Host> Session<H> {
         }
     }
 
-    fn begin(&mut self, modes: Modes) -> Result<()> {
+    /// `is_start` says that it is spelt START TRANSACTION.
+    pub(super) fn begin_block(&mut self, modes: Modes, is_start: bool) -> Result<()> {
+        self.block.fix_read_only(self.settings.default_read_only);
         if self.block.status == BlockStatus::Explicit {
             self.warn(&SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
         }
         self.block.status = BlockStatus::Explicit;
-        self.block.set_modes(modes)
+        self.block.set_modes(modes)?;
+        reply::command_words(&mut self.replies.output, if is_start { "START TRANSACTION" } else { "BEGIN" });
+        Ok(())
+    }
+
+    /// For a block that has not failed.
+    pub(super) async fn commit_block(&mut self) -> Result<()> {
+        self.end_block(Ending::Commit).await.map(|()| reply::command_words(&mut self.replies.output, "COMMIT"))
     }
 
     async fn end_block(&mut self, ending: Ending) -> Result<()> {

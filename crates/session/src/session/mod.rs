@@ -1,11 +1,12 @@
 //! One client, from its login to its last message.
 //!
-//! This file has the loop over messages, and the points at which a transaction's calls are executed or it ends. The
+//! This file has the loop over messages, and the points at which a transaction's calls are [executed](execution) or it ends. The
 //! messages themselves are interpreted in [`simple`] and [`extended`], and statements such as BEGIN and SET in [`commands`].
 
 mod commands;
 mod cursors;
 mod cut_requests;
+mod execution;
 mod extended;
 mod listening;
 mod named;
@@ -176,17 +177,32 @@ impl<H: Host> Session<H> {
     async fn step(&mut self) -> Result<(), Hangup> {
         // A long pipeline needs no waiting, and must not keep the thread from other clients.
         self.host().yield_now().await;
-        let next = self.read_ahead.pop_front().or_else(|| self.host().next_message().transpose());
-        let Some(frame) = next.transpose()? else { return self.await_input().await };
+        let frame = loop {
+            let next = self.read_ahead.pop_front().or_else(|| self.host().next_message().transpose());
+            if let Some(frame) = next.transpose()? {
+                break frame;
+            }
+            if std::mem::take(&mut self.exchange.wants_flush) {
+                return Box::pin(self.answer_flush()).await;
+            }
+            self.receive(self.settings.idle_in_transaction_timeout).await?;
+            // A cancel request that came while nothing ran means nothing.
+            self.host().take_cancel_request();
+        };
         self.exchange.is_preparing = matches!(frame.tag, tag::PARSE | tag::DESCRIBE);
         self.exchange.has_begun = true;
-        let ends_exchange = match frame.tag {
+        let mut ends_exchange = match frame.tag {
             tag::TERMINATE => return Err(Hangup::Quiet),
             tag::SYNC => true,
             _ if self.exchange.is_skipping => return Ok(()),
             other => matches!(other, tag::QUERY | tag::FUNCTION_CALL),
         };
-        match self.handle(frame).await {
+        let handled = match self.take_whole_call(&frame) {
+            Ok(None) => self.handle(frame).await,
+            Ok(Some(whole)) => self.finish_whole_call(whole, &mut ends_exchange).await,
+            Err(error) => Err(error.into()),
+        };
+        match handled {
             Ok(()) => {}
             Err(Failure::Hangup(hangup)) => return Err(hangup),
             Err(Failure::Error(error))
@@ -222,7 +238,7 @@ impl<H: Host> Session<H> {
                 match frame.tag {
                     tag::QUERY => self.query(frame).await?,
                     tag::PARSE => Box::pin(self.parse(frame)).await.inspect_err(|it| self.drop_request_id(it))?,
-                    tag::BIND if self.take_whole_call(&frame, unsent)? => {}
+
                     tag::BIND => self.bind(frame, unsent).await.inspect_err(|it| self.drop_request_id(it))?,
                     tag::DESCRIBE => {
                         let described = self.describe_message(frame, unsent).await;
@@ -276,20 +292,14 @@ impl<H: Host> Session<H> {
 
     /// A Flush is honoured only here, once nothing more has arrived. If the rest of the transaction came with it, the
     /// client was not waiting, and the transaction is still in one piece.
-    async fn await_input(&mut self) -> Result<(), Hangup> {
-        if std::mem::take(&mut self.exchange.wants_flush) {
-            if let Err(error) = Box::pin(self.execute_calls(Ending::StayOpen)).await {
-                Box::pin(self.fail(error)).await;
-                self.settle_locks().await;
-            }
-            self.exchange.unsent = Unsent::Nothing;
-            // The host has read ahead while the calls ran, so whole messages may be waiting.
-            return self.replies.flush(&mut self.runner.host).await;
+    async fn answer_flush(&mut self) -> Result<(), Hangup> {
+        if let Err(error) = self.execute_calls(Ending::StayOpen).await {
+            Box::pin(self.fail(error)).await;
+            self.settle_locks().await;
         }
-        self.receive(self.settings.idle_in_transaction_timeout).await?;
-        // A cancel request that came while nothing ran means nothing.
-        self.host().take_cancel_request();
-        Ok(())
+        self.exchange.unsent = Unsent::Nothing;
+        // The host has read ahead while the calls ran, so whole messages may be waiting.
+        self.replies.flush(&mut self.runner.host).await
     }
 
     async fn receive(&mut self, idle_timeout: Option<Duration>) -> Result<(), Hangup> {
@@ -498,7 +508,7 @@ impl<H: Host> Session<H> {
     /// At a Sync or the end of a query string, a transaction commits unless it began with BEGIN.
     async fn answer_or_commit(&mut self) -> Result<()> {
         match self.block.has_begun() {
-            true => Box::pin(self.execute_calls(Ending::StayOpen)).await,
+            true => self.execute_calls(Ending::StayOpen).await,
             // Its client would take the next transaction for safe to repeat.
             false if self.settings.has_local_request_id() => Err(errors::stray_request_id()),
             false => self.end_transaction(Ending::Commit).await,
@@ -579,118 +589,6 @@ impl<H: Host> Session<H> {
         self.replies.end_transaction();
         self.cursors.end_transaction(has_committed);
         self.listening.end_transaction(has_committed);
-    }
-
-    /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].
-    async fn execute_calls(&mut self, ending: Ending) -> Result<()> {
-        let is_due = |transaction: &mut Box<Transaction>| transaction.has_unanswered() || ending == Ending::Commit;
-        let Some(mut transaction) = self.block.transaction.take_if(is_due) else { return Ok(()) };
-        if self.block.savepoints.are_used() {
-            let memory = || self.memory.reserve();
-            self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
-        }
-        let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
-        let is_replayed = ending == Ending::Commit && transaction.has_written();
-        self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
-        let standby = transaction.await_standby(self.settings.awaits_standby);
-        let awaits_standby = matches!(standby, Ok(true));
-        let (conclusion, is_write) = if let Err(error) = standby {
-            (Conclusion::Failed(None, Cause::Error(error)), false)
-        } else if self.runner.admits(&transaction, limit.began) {
-            self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
-        } else {
-            (Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)), false)
-        };
-        if let Conclusion::Failed(_, Cause::StaleStatement(statement, _))
-        | Conclusion::CallFailed(_, _, Cause::StaleStatement(statement, _)) = &conclusion
-        {
-            self.statements.note_outdated(statement);
-        }
-        let (results, mut error) = match conclusion {
-            _ if awaits_standby && !conclusion.absent().is_empty() => {
-                (None, Some(errors::not_at_standby(conclusion.absent(), &self.runner.location.plan.placement)))
-            }
-            Conclusion::Open(mut transaction, results) => {
-                transaction.await_client(self.host().now());
-                self.block.transaction = Some(transaction);
-                (Some(results), None)
-            }
-            Conclusion::Committed(results) => {
-                let latency = self.host().now().since(limit.began);
-                self.host().record(Metric::Committed { is_write, latency });
-                self.history.note_commit(results.receipt.clone());
-                (Some(results), None)
-            }
-            Conclusion::RolledBack(results) => (Some(results), None),
-            Conclusion::CallFailed(mut transaction, results, cause) => {
-                transaction.await_client(self.host().now());
-                self.block.transaction = Some(transaction);
-                (Some(results), Some(self.runner.explain(&cause)))
-            }
-            Conclusion::InDoubt => (None, Some(errors::outcome_unknown())),
-            Conclusion::Failed(results, cause) => {
-                let mut error = self.runner.explain(&cause);
-                if is_replayed && error.code == sqlstate::QUERY_CANCELED && limit.has_timed_out(self.host().now()) {
-                    error = errors::with_hint_on_replay(error);
-                }
-                self.history.note_failure(cause, results.as_ref().map(|it| &it.receipt));
-                (results, Some(error))
-            }
-        };
-        if let Some(error) = &error {
-            self.host().record(Metric::Failed { is_write, code: error.code });
-        }
-        let goes_on = self.block.transaction.is_some() || self.block.spare.is_some() && ending == Ending::StayOpen;
-        let (standing, wait) = ((goes_on, ending == Ending::Commit), self.host().now().since(limit.began));
-        let limits = [self.settings.logged_duration, self.runner.location.plan.settings.log_min_duration_statement];
-        let is_slow = limits.iter().any(|limit| limit.includes(wait));
-        // A forwarded write has waited by another site's lanes.
-        let ran_here = results.as_ref().is_none_or(|it| it.receipt.ran_at.is_none());
-        let waited_read = self.runner.take_waited_read(is_slow && ran_here);
-        let ran = Ran::new((results.as_ref(), error.as_ref()), standing, wait, &self.runner.location.plan.placement);
-        self.runner.host.note_ran(&Ran { is_slow, waited_read, ..ran });
-        self.reply(results, error.as_mut(), ending).await;
-        self.release_undone_locks();
-        error.map_or(Ok(()), Err)
-    }
-
-    /// Fills the gaps. If there is an `error`, the session goes back to where it was at the first call without an answer.
-    async fn reply(&mut self, results: Option<Results>, error: Option<&mut SqlError>, ending: Ending) {
-        let answers =
-            results.map_or_else(Vec::new, |Results { mut answers, last_values, receipt, warning, .. }| {
-                for answer in answers.iter_mut().filter(|answer| answer.tag == tidemark_sql::Tag::ExplainAnalyze) {
-                    answer.rows.extend(receipt.in_words(&self.runner.location.plan.placement));
-                }
-                self.history.note_seen(receipt.position);
-                let drawn = answers.iter().flat_map(|answer| &answer.last_values).chain(&last_values);
-                for values in drawn {
-                    self.runner.last_values.update(values);
-                }
-                warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
-                answers
-            });
-        let (mut undone_to, has_failed) = (None, error.is_some());
-        if let Some(error) = error {
-            let checkpoint = self.replies.discard_from(answers.len(), error);
-            let is_commit_error = error.context.is_none() && COMMIT_ERRORS.contains(&error.code);
-            undone_to = checkpoint;
-            checkpoint.inspect(|checkpoint| self.block.savepoints.go_back_to(checkpoint.savepoints));
-            self.block.status = match checkpoint {
-                Some(checkpoint) if ending != Ending::Commit || !is_commit_error => checkpoint.block,
-                _ if ending == Ending::Commit => BlockStatus::None,
-                _ => self.block.status,
-            };
-        }
-        self.statements.release_savepoints(undone_to.map(|checkpoint| checkpoint.statements));
-        self.cursors.settle_closes(undone_to.map(|checkpoint| checkpoint.cursors_closed));
-        let (history, Runner { host, location, .. }) = (&self.history, &mut self.runner);
-        let show = |name: &str| history.show(name, &location.plan.placement);
-        // The client now believes in other columns than the unnamed statement has, and must not execute it again.
-        if let Some(replaced) = self.replies.fill_gaps(answers, has_failed, show, host).await
-            && self.statements.get("").is_ok_and(|unnamed| unnamed.columns().as_deref() == replaced.columns.as_deref())
-        {
-            self.statements.remove("");
-        }
     }
 }
 

@@ -1,22 +1,26 @@
-//! The usual way in which a driver calls a prepared query: Bind, perhaps Describe, Execute and Sync, all sent at once.
+//! The usual way in which a driver calls a prepared query, BEGIN or COMMIT: Bind, perhaps Describe, Execute and Sync, all sent at once.
 //!
 //! The call is made straight from the Bind, with no copy of a name or a parameter. Outside a block the Sync ends the portal, so there
 //! need be none. This only recognizes: whatever is unusual or wrong is left untouched, for the
 //! messages' own handlers.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 use tidemark_executor::{Call, Input};
+use tidemark_sql::Command;
 use tidemark_value::{Result, Value};
 
 use super::extended::{Unsent, formats};
-use super::{MESSAGE_OVERHEAD_BYTES, Session};
+use super::{Failure, MESSAGE_OVERHEAD_BYTES, Session};
 use crate::Host;
 use crate::block::BlockStatus;
 use crate::parameters::Parameters;
 use crate::protocol::reply::{self, Formats};
 use crate::protocol::{Frame, tag};
 use crate::replies::Style;
-use crate::statements::{Kind, TypesState};
+use crate::statements::{Kind, Prepared, TypesState};
+use crate::transaction::Ending;
 
 /// For the unnamed portal, and with no limit on the rows.
 const DESCRIBE: (u8, &[u8]) = (tag::DESCRIBE, b"P\0");
@@ -24,6 +28,13 @@ const EXECUTE: (u8, &[u8]) = (tag::EXECUTE, &[0; 5]);
 const SYNC: (u8, &[u8]) = (tag::SYNC, &[]);
 /// A longer Bind has more work in its values than in its handling.
 const BIND_BYTES_MAX: usize = 4096;
+
+pub(super) enum Whole {
+    /// It has been added to the transaction.
+    Call,
+    /// A BEGIN or COMMIT, which has yet to be carried out.
+    Command(Arc<Prepared>),
+}
 
 /// A Bind of the unnamed portal.
 struct Bind<'a> {
@@ -36,41 +47,55 @@ struct Bind<'a> {
 type Codes = SmallVec<[i16; 16]>;
 
 impl<H: Host> Session<H> {
-    /// Does all but the Sync, and says whether it did. An error is that of the Execute.
-    pub(super) fn take_whole_call(&mut self, bind: &Frame, unsent: Unsent) -> Result<bool> {
+    /// Takes all but the Sync, if `bind` begins a whole call. An error is that of the Execute.
+    #[inline]
+    pub(super) fn take_whole_call(&mut self, bind: &Frame) -> Result<Option<Whole>> {
+        if bind.tag != tag::BIND || !self.read_ahead.is_empty() {
+            return Ok(None);
+        }
         let is_in_block = self.block.status == BlockStatus::Explicit;
         let is_at_rest = self.block.status == BlockStatus::None && self.block.transaction.is_none();
         if !(is_at_rest || is_in_block) || !self.portals.are_done() || bind.body.len() > BIND_BYTES_MAX {
-            return Ok(false);
+            return Ok(None);
         }
         let is_described = self.runner.host.are_next(&[DESCRIBE, EXECUTE, SYNC]);
         if !is_described && !self.runner.host.are_next(&[EXECUTE, SYNC]) {
-            return Ok(false);
+            return Ok(None);
         }
-        let Some(bind) = Bind::read(&bind.body) else { return Ok(false) };
-        let Ok(prepared) = self.statements.get(bind.statement).cloned() else { return Ok(false) };
-        let Kind::Query(statement, description) = &prepared.kind else { return Ok(false) };
+        let bytes = bind.body.len() + 3 * MESSAGE_OVERHEAD_BYTES;
+        let Some(bind) = Bind::read(&bind.body) else { return Ok(None) };
+        let Ok(prepared) = self.statements.get(bind.statement).cloned() else { return Ok(None) };
+        let rest: &[_] = if is_described { &[DESCRIBE, EXECUTE] } else { &[EXECUTE] };
+        let (statement, description) = match &prepared.kind {
+            Kind::Query(statement, description) => (statement, description),
+            Kind::Command(command) if matches!(**command, Command::Begin { .. } | Command::Commit) => {
+                let is_bare = prepared.oids.is_empty()
+                    && bind.parameters.is_empty()
+                    && matches!(bind.parameter_codes[..], [] | [0 | 1]);
+                let is_taken = is_bare && self.block.has_room_for_messages(bytes);
+                return Ok(is_taken.then(|| self.take_command(prepared, rest)));
+            }
+            _ => return Ok(None),
+        };
         let columns = description.columns.as_deref();
         let (Ok(sent_as), Ok(formats)) = (
             formats(&bind.parameter_codes, bind.parameters.len(), "parameter"),
             columns.map_or(Ok(Formats::Text), |columns| formats(&bind.result_codes, columns.len(), "result")),
         ) else {
-            return Ok(false);
+            return Ok(None);
         };
         let sent = Parameters { oids: &prepared.oids, formats: &sent_as, data: &bind.parameters };
-        if sent.data.len() != sent.oids.len()
-            || *prepared.types.lock() == TypesState::Outdated
-            || self.block.check_accepts(prepared.command()).is_err()
-        {
-            return Ok(false);
+        if sent.data.len() != sent.oids.len() || *prepared.types.lock() == TypesState::Outdated {
+            return Ok(None);
         }
-        let Ok(Some(values)) = self.settings.text_style.zone.apply(|| sent.read_briefly()) else { return Ok(false) };
-        let bytes = 2 * MESSAGE_OVERHEAD_BYTES + values.iter().map(Value::footprint).sum::<usize>();
-        if self.block.reserve(bytes).is_err() {
-            return Ok(false);
+        let Ok(Some(values)) = self.settings.text_style.zone.apply(|| sent.read_briefly()) else { return Ok(None) };
+        if !self.block.has_room_for_messages(bytes + values.iter().map(Value::footprint).sum::<usize>()) {
+            return Ok(None);
         }
 
-        self.runner.host.skip(if is_described { &[DESCRIBE, EXECUTE] } else { &[EXECUTE] });
+        self.runner.host.skip(rest);
+        self.exchange.arrived = self.runner.host.now();
+        let (unsent, written) = (std::mem::take(&mut self.exchange.unsent), self.replies.output.len());
         if is_in_block {
             self.portals.bind_and_finish(prepared.clone(), formats.clone());
         }
@@ -92,7 +117,41 @@ impl<H: Host> Session<H> {
             }
         };
         self.show_execution(&prepared);
-        self.add_known_call(call, style, prepared.known.as_ref()).map(|()| true)
+        self.add_known_call(call, style, prepared.known.as_ref())?;
+        self.reserve_replies(written).map(|()| Some(Whole::Call))
+    }
+
+    fn take_command(&mut self, prepared: Arc<Prepared>, rest: &[(u8, &[u8])]) -> Whole {
+        self.runner.host.skip(rest);
+        (self.exchange.arrived, self.exchange.unsent) = (self.runner.host.now(), Unsent::Nothing);
+        self.portals.bind_and_finish(prepared.clone(), Formats::Text);
+        reply::bare(&mut self.replies.output, reply::BIND_COMPLETE);
+        if rest.contains(&DESCRIBE) {
+            reply::bare(&mut self.replies.output, reply::NO_DATA);
+        }
+        self.show_execution(&prepared);
+        self.count_statement(&prepared);
+        Whole::Command(prepared)
+    }
+
+    /// Does the rest. `is_synced` is set once an error would be that of the Sync.
+    pub(super) async fn finish_whole_call(&mut self, whole: Whole, is_synced: &mut bool) -> Result<(), Failure> {
+        match whole {
+            Whole::Command(prepared) if let &Command::Begin { modes, start } = prepared.command() => {
+                self.begin_block(modes, start)?
+            }
+            Whole::Command(_) => self.commit_block().await?,
+            Whole::Call => {}
+        }
+        self.runner.host.skip(&[SYNC]);
+        *is_synced = true;
+        if !self.block.has_begun() {
+            self.require_whole_pipeline()?;
+            self.answer_or_commit().await?;
+        } else if let Some(under_way) = self.begin_calls(Ending::StayOpen) {
+            Box::pin(self.finish_calls(under_way)).await?;
+        }
+        Ok(())
     }
 }
 

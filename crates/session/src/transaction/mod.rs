@@ -55,7 +55,7 @@ use tidemark_value::{ChangedSettings, Result, SqlError, Timestamp, sqlstate};
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
 use self::draft::KeptDraft;
 use self::interactive::Interactive;
-pub use self::local::is_missing_name;
+pub use self::local::{LocalResult, is_missing_name};
 pub use self::retry_hint::{Rehearsal, Remedy, RetryHint};
 use self::states::Pass;
 pub use self::states::{AwaitingWindow, Confirming, Drawing, Queueing, State};
