@@ -22,8 +22,11 @@ use crate::setting::COUNTERS;
 use crate::syntax::parse_expression;
 use crate::syntax::tree::Expr;
 
+/// Nothing counts the memory of a value that a table keeps.
+const KEPT_SETTING_BYTES_MAX: usize = 1024;
+
 /// One of a table's counters.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Counter {
     pub column: usize,
     /// A transaction relies on whether the number is below this, at it or above it.
@@ -49,7 +52,11 @@ struct ShownNumber {
 
 /// The constant limits that a table's checks set on its columns. They are worked out at the first use.
 #[derive(Debug, Default)]
-pub struct Limits(OnceLock<Vec<Limit>>);
+pub struct Limits {
+    all: OnceLock<Vec<Limit>>,
+    /// The first value of a setting that the table has met, and its counters by that. An application has one such value.
+    named: OnceLock<(Box<str>, SmallVec<[Counter; 1]>)>,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Limit {
@@ -86,7 +93,16 @@ pub fn parse(setting: &str, value: &str) -> Checked<String> {
 }
 
 /// Those of `table` that the `value` of a `setting` names. A name of a table that is never read is never looked up.
+#[inline]
 pub fn of_table(setting: &str, value: &str, table: &Table, access: &mut dyn Access) -> Result<SmallVec<[Counter; 1]>> {
+    match table.limits.named.get() {
+        Some((known, counters)) if **known == *value => Ok(SmallVec::from_slice(counters)),
+        _ => find_in_table(setting, value, table, access),
+    }
+}
+
+#[inline(never)]
+fn find_in_table(setting: &str, value: &str, table: &Table, access: &mut dyn Access) -> Result<SmallVec<[Counter; 1]>> {
     let mut counters = SmallVec::new();
     for item in value.split(',') {
         let (name, bound) = item.split_once(':').map_or((item, None), |(name, bound)| (name, bound.parse().ok()));
@@ -94,6 +110,9 @@ pub fn of_table(setting: &str, value: &str, table: &Table, access: &mut dyn Acce
         if let Some((_, column)) = name.rsplit_once('.').filter(|(named, _)| *named == table.name) {
             counters.push(Counter::new(table, eligible_column(setting, table, column, access)?, bound, access)?);
         }
+    }
+    if value.len() <= KEPT_SETTING_BYTES_MAX {
+        table.limits.named.get_or_init(|| (value.into(), counters.clone()));
     }
     Ok(counters)
 }
@@ -208,7 +227,7 @@ impl Shown {
 
 impl Limits {
     fn of<'table>(table: &'table Table, access: &mut dyn Access) -> Result<&'table [Limit]> {
-        if let Some(limits) = table.limits.0.get() {
+        if let Some(limits) = table.limits.all.get() {
             return Ok(limits);
         }
         let mut limits = Vec::new();
@@ -235,7 +254,7 @@ impl Limits {
                 }
             }
         }
-        Ok(table.limits.0.get_or_init(|| limits))
+        Ok(table.limits.all.get_or_init(|| limits))
     }
 }
 

@@ -227,9 +227,6 @@ pub fn report(out: &mut Vec<u8>, severity: Severity, error: &SqlError) {
 fn field(out: &mut Vec<u8>, value: &Value, of: Type, binary: bool) {
     match value {
         Value::Null => out.put_i32(-1),
-        &Value::Int(number) if !binary => {
-            with_length(out, 0, |out| out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()))
-        }
         _ if binary => with_length(out, 0, |out| wire::write_binary(value, of, out)),
         _ => with_length(out, 0, |out| wire::write_text(value, out)),
     }

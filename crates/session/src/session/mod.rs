@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Access, MemoryPool, Moment, Position, Workload};
-use tidemark_core::Refusal;
+
 use tidemark_core::{Sender, Wait};
 use tidemark_executor::{Call, Identity, Input, Nesting, Program, catch_panic};
 use tidemark_sql::Description;
@@ -34,7 +34,7 @@ use self::extended::Unsent;
 use crate::block::{Block, BlockStatus};
 use crate::cursors::{Change, Cursors};
 use crate::history::History;
-use crate::job::{INLINE_BYTES_MAX, TimeLimit};
+use crate::job::INLINE_BYTES_MAX;
 use crate::known::Known;
 use crate::portals::{EarlyCall, Portals};
 use crate::protocol::reply::{self, Severity};
@@ -44,8 +44,8 @@ use crate::runner::Runner;
 use crate::scoped_settings::ScopedSettings;
 use crate::settings::Settings;
 use crate::statements::Statements;
-use crate::transaction::{Cause, Conclusion, Ending, Results, Start, Transaction};
-use crate::{Host, Location, Metric, Ran, Shared, Watch, errors};
+use crate::transaction::{Ending, Start, Transaction};
+use crate::{Host, Location, Shared, Watch, errors};
 
 /// What keeping track of a message costs, beyond its own bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
