@@ -32,7 +32,7 @@ impl<H: Host> Session<H> {
     /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].
     pub(super) async fn execute_calls(&mut self, ending: Ending) -> Result<()> {
         let Some(under_way) = self.begin_calls(ending) else { return Ok(()) };
-        Box::pin(self.finish_calls(under_way)).await
+        self.finish_calls(under_way).await
     }
 
     /// Gives nothing if there is nothing left to do.

@@ -508,7 +508,10 @@ impl<H: Host> Session<H> {
     /// At a Sync or the end of a query string, a transaction commits unless it began with BEGIN.
     async fn answer_or_commit(&mut self) -> Result<()> {
         match self.block.has_begun() {
-            true => self.execute_calls(Ending::StayOpen).await,
+            true => match self.begin_calls(Ending::StayOpen) {
+                Some(under_way) => Box::pin(self.finish_calls(under_way)).await,
+                None => Ok(()),
+            },
             // Its client would take the next transaction for safe to repeat.
             false if self.settings.has_local_request_id() => Err(errors::stray_request_id()),
             false => self.end_transaction(Ending::Commit).await,
