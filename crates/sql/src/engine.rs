@@ -174,6 +174,12 @@ impl Engine {
         if let Some(unset @ None) = caller.guesses.take() {
             *unset = (!plan.guesses.0.is_empty()).then(|| Box::new(plan.guesses.clone()));
         }
+        if plan.is_by_key
+            && let Some(answer) =
+                run::by_key::fetch(&plan, values, &caller, context.session.settings.as_deref(), access)?
+        {
+            return Ok(answer);
+        }
         run::run(&plan, self, [values], caller, context, access)
     }
 
@@ -315,7 +321,8 @@ impl Engine {
         access: &mut dyn Access,
     ) -> Result<Arc<Plan>> {
         let oracle = Oracle::new(&self.statistics, guesses.map_or(&[], |guesses| guesses.of_unit(0)));
-        Ok(Arc::new(self.link(compile_statement(text, types, oracle, access)?, guesses, access)?))
+        let plan = self.link(compile_statement(text, types, oracle, access)?, guesses, access)?;
+        Ok(Arc::new(Plan { is_by_key: run::by_key::is_by_key(&plan), ..plan }))
     }
 
     /// Gathers every function that the statement may reach.
@@ -389,6 +396,7 @@ impl Engine {
             reads_clock: unit.reads_clock,
             writes_itself,
             is_for_triggers: false,
+            is_by_key: false,
             hidden_version: unit.hidden_version,
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,

@@ -77,6 +77,8 @@ pub struct Plan {
     pub writes_itself: bool,
     /// Whether it only calls the triggers of a `TRUNCATE`.
     pub is_for_triggers: bool,
+    /// See [`crate::run::by_key`].
+    pub is_by_key: bool,
     /// See [`Unit::hidden_version`]. So does this.
     pub hidden_version: Option<String>,
     pub guesses: Guesses,

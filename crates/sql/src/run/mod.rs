@@ -14,6 +14,7 @@
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out, and `claims` skips or takes them.
 //!   `counters` has a replay show the numbers that its client saw, and turns what is written back into differences.
+//! - `by_key` runs the simplest queries with no machine at all.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
 mod activity;
@@ -21,6 +22,7 @@ mod agreement;
 mod attempt;
 mod busy_columns;
 mod claims;
+pub mod by_key;
 mod combination;
 mod constraints;
 mod counters;
@@ -356,6 +358,7 @@ pub fn bare_plan(frame_slots: usize) -> Plan {
         reads_clock: false,
         writes_itself: false,
         is_for_triggers: false,
+        is_by_key: false,
         hidden_version: None,
         reads_feed_or_draw: false,
         guesses: Default::default(),
@@ -377,7 +380,7 @@ impl<'run> Machine<'run> {
         work::take();
         let mut slots =
             Vec::with_capacity(plan.frame_slots + plan.routines.first().map_or(0, |(first, _)| first.unit.frame_slots));
-        slots.resize(plan.frame_slots, Value::Null);
+        slots.resize_with(plan.frame_slots, || Value::Null);
         Self {
             plan,
             founder: "",
