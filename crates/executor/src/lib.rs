@@ -14,6 +14,7 @@ mod guard;
 mod panics;
 mod program;
 mod quota;
+mod recent;
 mod referral;
 mod request_id;
 mod rights;

@@ -23,7 +23,7 @@ use tidemark_sql::{
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
-use crate::{Columns, Identity, RequestId};
+use crate::{Columns, Identity, RequestId, recent};
 
 /// A program with more calls than this is sent with each statement only once.
 const UNSHARED_CALLS_MAX: usize = 256;
@@ -64,7 +64,7 @@ pub struct Program {
 /// One execution of a statement.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Call {
-    #[cbor(n(0), with = "adapter")]
+    #[cbor(n(0), encode_with = "recent::write_statement", decode_with = "recent::read_statement")]
     pub statement: Arc<Statement>,
     #[n(1)]
     pub input: Input,
@@ -87,7 +87,7 @@ pub struct Call {
     pub seen: Option<Digest>,
     /// Whether that is the answer itself, and no digest of it. From format 12 on.
     #[cbor(n(23), default)]
-pub is_seen_verbatim: bool,
+    pub is_seen_verbatim: bool,
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
     #[n(7)]
     pub won: Option<Box<RowVersion>>,
@@ -95,7 +95,7 @@ pub is_seen_verbatim: bool,
     #[n(18)]
     pub guesses: Option<Box<Guesses>>,
     /// The session's settings when it was made, if any differ from their defaults.
-    #[cbor(n(12), with = "adapter", default)]
+    #[cbor(n(12), encode_with = "adapter::encode", decode_with = "recent::read_settings", default)]
     pub settings: Option<Arc<ChangedSettings>>,
     /// Whether the session had any cursor of DECLARE open.
     #[cbor(n(13), default)]

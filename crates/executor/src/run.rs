@@ -4,8 +4,8 @@ use bytes::Bytes;
 use tidemark_base::{Access, Format, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{
-Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Rights, Severity, Shortfall, Tag, notifications, take_changed_rows,
-    take_counter_conflict,
+    Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Rights, Severity, Shortfall, Tag, notifications,
+    take_changed_rows, take_counter_conflict,
 };
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
@@ -74,10 +74,10 @@ impl Run<'_> {
             if call.is_outdated.is_some() {
                 continue;
             }
-if call.supply.is_some() || tally.draws.are_used() {
-tally.draws.begin_statement(call.supply.as_deref());
-}
-tally.draws.claiming = program.claiming(call, self.is_on_snapshot);
+            if call.supply.is_some() || tally.draws.are_used() {
+                tally.draws.begin_statement(call.supply.as_deref());
+            }
+            tally.draws.claiming = program.claiming(call, self.is_on_snapshot);
             let mut context = context_of(program, index, access);
             self.allow_mending(call, access)?;
             // The call before may have ended in a panic.
@@ -217,7 +217,7 @@ tally.draws.claiming = program.claiming(call, self.is_on_snapshot);
         let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
         let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
         let taken = draws.claiming.take_taken();
-Ok(Next::End(Report { last_values, unused_locks, guesses, taken, ..report(end) }.into()))
+        Ok(Next::End(Report { last_values, unused_locks, guesses, taken, ..report(end) }.into()))
     }
 
     /// What must hold before any of its calls.

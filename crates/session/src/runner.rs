@@ -78,7 +78,12 @@ pub struct Unfinished {
     state: State,
     /// If it is still running.
     tried: Option<Tried<LocalResult>>,
-    ending: Ending, answered: usize, claimant: u64, may_be_repeat: bool, limit: TimeLimit, }
+    ending: Ending,
+    answered: usize,
+    claimant: u64,
+    may_be_repeat: bool,
+    limit: TimeLimit,
+}
 
 /// The first attempt at a job, and the view that it was made on.
 type Tried<T> = (Arc<View>, Progress<T>);
@@ -166,7 +171,8 @@ impl<H: Host> Runner<H> {
 
         let answered = transaction.answered();
         let (claimant, may_be_repeat) = (transaction.claimant(), transaction.has_request_id());
-let unfinished = |state, tried| Err(Box::new(Unfinished { state, tried, ending, answered, claimant, may_be_repeat, limit }));
+        let unfinished =
+            |state, tried| Err(Box::new(Unfinished { state, tried, ending, answered, claimant, may_be_repeat, limit }));
         let mut running = match transaction.execute(ending, is_block, newest_seen, limit.began) {
             State::Running(running) if self.ending_leases.is_empty() => running,
             state => return unfinished(state, None),
@@ -204,7 +210,8 @@ let unfinished = |state, tried| Err(Box::new(Unfinished { state, tried, ending, 
             Ending::Commit if was_sent && !may_be_repeat && matches!(conclusion, Conclusion::Committed(_)) => {
                 self.claims = None
             }
-            _ => {} }
+            _ => {}
+        }
         if self.locks.has_unsettled_calls() {
             Box::pin(self.conclude_lock_calls(&conclusion, answered)).await;
         }

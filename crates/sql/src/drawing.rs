@@ -237,7 +237,6 @@ pub struct Drawn {
     counters_seen: Option<Box<CountersSeen>>,
     /// What it has drawn after a `setval`, and has not been set aside.
     asides: Vec<Demand>,
-    
 }
 
 impl Supply {

@@ -8,7 +8,10 @@ use super::Drawn;
 
 /// The sequences' side of one run of a transaction. Most of it is made when it is first changed.
 #[derive(Default)]
-pub struct Draws { drawn: Option<Box<Drawn>>, pub claiming: crate::claims::Claiming }
+pub struct Draws {
+    drawn: Option<Box<Drawn>>,
+    pub claiming: crate::claims::Claiming,
+}
 
 impl Draws {
     /// For a transaction whose draws have filled the stocks of these sequences.
