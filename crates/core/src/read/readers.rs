@@ -88,6 +88,12 @@ impl State {
     }
 }
 
+impl Pin {
+    pub fn is_of(&self, readers: &Arc<Readers>, position: Position) -> bool {
+        self.position == position && Arc::ptr_eq(&self.readers, readers)
+    }
+}
+
 impl Drop for Pin {
     fn drop(&mut self) {
         let mut state = self.readers.lock();

@@ -145,58 +145,61 @@ impl Snapshot {
         if let Some(at) = self.exactly {
             return self.run_exactly_at(at, view, now, budget, statement);
         }
-        let Self { hold_until, asked_at, time_lead, rehearses_for, .. } = *self;
-        let before = std::mem::replace(
-            self,
-            Self { hold_until, asked_at, time_lead, rehearses_for, ..Self::new(self.request, self.can_write) },
-        );
-        let at = before.anchor.position.unwrap_or(view.position());
+        let Self { asked_at, time_lead, rehearses_for, .. } = *self;
+        let mut before = std::mem::take(&mut self.anchor);
+        let at = before.position.unwrap_or(view.position());
+        // What it has read and written is the run's, and comes back only if that is done.
+        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
+        std::mem::swap(&mut run.writes, &mut self.writes);
+        run.newest_seen = std::mem::replace(&mut self.newest_seen, Position::MIN);
+        run.usage = std::mem::replace(&mut self.usage, Usage::Undecided);
+        let copies_read = std::mem::take(&mut self.copies_read);
+        self.may_miss_commit = false;
         // A new store, from a snapshot of another node, knows nothing of the old pin.
-        let Some(pin) = view.readers.pin(at) else {
-            let refusal = view.accept(now, self.request, at, before.anchor.limit).err();
-            return refusal
-                .filter(|_| before.anchor.position.is_none())
-                .map_or(Step::Replay, |it| Step::Wait(it, None));
-        };
+        let is_pinned = before.pin.as_ref().is_some_and(|pin| pin.is_of(&view.readers, at));
+        run.pin = if is_pinned { None } else { view.readers.pin(at) };
+        if !is_pinned && run.pin.is_none() {
+            let refusal = view.accept(now, self.request, at, before.limit).err();
+            return refusal.filter(|_| before.position.is_none()).map_or(Step::Replay, |it| Step::Wait(it, None));
+        }
         let schema_at = |at| Some(view.frontier.changes.in_force_at(at));
-        if before.anchor.schema.is_some() && before.anchor.schema != schema_at(at)
-            || before.anchor.has_other_copies_than(view)
-        {
-            self.anchor = Anchor { pin: Some(pin), schema: None, plan: None, ..before.anchor };
+        let schema = schema_at(at);
+        if before.schema.is_some() && before.schema != schema || before.has_other_copies_than(view) {
+            self.anchor = Anchor { pin: run.pin.or(before.pin.take()), schema: None, plan: None, ..before };
             return Step::Replay;
         }
-        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
-        (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
-        (run.writes, run.newest_seen) = (before.writes, before.newest_seen);
-        (run.usage, run.request, run.asked_at) = (before.usage, Some(self.request), Some(asked_at));
+        (run.can_write, run.limit) = (self.can_write, before.limit);
+        (run.request, run.asked_at) = (Some(self.request), Some(asked_at));
         run.rehearses_for = rehearses_for.filter(|&site| view.plan().placement.has_site(site));
-        run.copies_read = (self.can_write || view.wants_copies_read(self.request)).then_some(before.copies_read);
+        run.copies_read = (self.can_write || view.wants_copies_read(self.request)).then_some(copies_read);
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
-        let pin = run.pin.or_else(|| view.readers.pin(run.at));
+        let keeps_pin = is_pinned && run.at == at;
+        let new_pin = if keeps_pin { None } else { run.pin.take().or_else(|| view.readers.pin(run.at)) };
         self.time_lead = time_lead.max(run.time_lead);
         let request = self.request.allowing_for(self.time_lead);
         let accepted = view.accept(now, request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
-        let would_change = run.at < before.anchor.newest_answered || accepted.is_err();
-        let may_hold = before.anchor.position.is_some() && now < self.hold_until && !view.has_stalled(now, run.at);
+        let would_change = run.at < before.newest_answered || accepted.is_err();
+        let may_hold = before.position.is_some() && now < self.hold_until && !view.has_stalled(now, run.at);
         let awaited = run.limit.filter(|_| run.at < at && would_change && may_hold);
         match (result, accepted) {
             (Err(stop @ Stop::Disk(_)), _) => Step::Refused(Refusal::Stopped(stop)),
             (Err(stop @ (Stop::OutOfTime | Stop::OutOfMemory)), _) => {
                 // The caller will try again with more time, and the earlier statements should see what they saw.
-                self.anchor = before.anchor;
+                self.anchor = before;
                 Step::Refused(Refusal::Stopped(stop))
             }
             _ if let Some(limit) = awaited => {
-                let previous = self.request.previous.max(before.anchor.newest_answered);
-                self.anchor = before.anchor;
+                let previous = self.request.previous.max(before.newest_answered);
+                self.anchor = before;
                 let awaited = view.awaited(ReadRequest { previous, ..request }, Some(limit));
                 Step::Wait(limit.refusal(view.time.at(now)), awaited)
             }
             (_, Err(refusal)) => Step::Wait(refusal, view.awaited(request, run.limit)),
             (Err(Stop::Incomplete), Ok(())) => {
+                let pin = if keeps_pin { before.pin } else { new_pin };
                 self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, ..Anchor::default() };
                 Step::Replay
             }
@@ -205,22 +208,26 @@ impl Snapshot {
                 Step::Refused(Refusal::Stopped(stop))
             }
             _ if let Some(refusal) = run.awaits_feed.take() => {
-                self.anchor = before.anchor;
+                self.anchor = before;
                 Step::Wait(*refusal, None)
             }
             (Ok(value), Ok(())) => {
-                let newest_answered = run.newest_seen.max(before.anchor.newest_answered.min(run.at));
+                let newest_answered = run.newest_seen.max(before.newest_answered.min(run.at));
                 self.anchor = Anchor {
                     position: Some(run.at),
                     limit: run.limit,
-                    pin,
+                    pin: if keeps_pin { before.pin } else { new_pin },
                     newest_answered,
-                    schema: schema_at(run.at),
-                    plan: Some(view.plan().clone()),
+                    schema: if run.at == at { schema } else { schema_at(run.at) },
+                    plan: before
+                        .plan
+                        .filter(|plan| Arc::ptr_eq(plan, view.plan()))
+                        .or_else(|| Some(view.plan().clone())),
                 };
                 (self.usage, self.copies_read) = (run.usage, run.copies_read.unwrap_or_default());
                 self.may_miss_commit = run.may_miss_commit && run.at.tick < view.time.at(self.request.began);
-                (self.writes, self.newest_seen) = (run.writes, run.newest_seen);
+                self.newest_seen = run.newest_seen;
+                std::mem::swap(&mut self.writes, &mut run.writes);
                 self.writes.shelve_if_large();
                 Step::Done(value)
             }
