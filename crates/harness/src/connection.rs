@@ -241,8 +241,12 @@ impl Connection {
 
     /// Sends whatever is queued, and returns the next message.
     async fn exchange(&mut self) -> io::Result<Message> {
-        self.socket.write_all_buf(&mut self.output).await?;
-        self.socket.flush().await?;
+        if !self.output.is_empty() {
+            // `write_all_buf` would use `writev`, which goes through the kernel's layer for files first.
+            self.socket.write_all(&self.output).await?;
+            self.socket.flush().await?;
+            self.output.clear();
+        }
         loop {
             if let Some(message) = Message::parse(&mut self.input)? {
                 return Ok(message);
