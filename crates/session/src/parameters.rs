@@ -17,6 +17,9 @@ use crate::statements::Prepared;
 
 /// The most work to do on the thread that the session shares with other clients.
 const INLINE_NANOSECONDS_MAX: usize = 2_000_000;
+const INT2_OID: u32 = 21;
+const INT4_OID: u32 = 23;
+const INT8_OID: u32 = 20;
 
 #[derive(Clone)]
 pub struct SentParameters {
@@ -72,6 +75,13 @@ impl<Data: AsRef<[u8]>> Parameters<'_, Data> {
         work::take();
         for (index, (bytes, &oid)) in self.data.iter().zip(self.oids).enumerate() {
             let is_binary = self.formats.is_binary(index);
+            if let Some(number) =
+                bytes.as_ref().filter(|_| !is_binary).and_then(|text| short_number(oid, text.as_ref()))
+            {
+                pay(0, size_of::<Value>())?;
+                values.push(Value::Int(number));
+                continue;
+            }
             let read =
                 || bytes.as_ref().map_or(Ok(Value::Null), |bytes| wire::read_parameter(oid, is_binary, bytes.as_ref()));
             let in_context = |error: SqlError| error.with_context(format_args!("portal parameter ${}", index + 1));
@@ -80,5 +90,37 @@ impl<Data: AsRef<[u8]>> Parameters<'_, Data> {
             values.push(value);
         }
         Ok(values)
+    }
+}
+
+/// Most parameters are ids: a few digits, which are sure to fit their type.
+#[inline]
+fn short_number(oid: u32, text: &[u8]) -> Option<i64> {
+    let digits_max = match oid {
+        INT2_OID => 4,
+        INT4_OID => 9,
+        INT8_OID => 18,
+        _ => return None,
+    };
+    let add = |number: i64, digit: &u8| digit.is_ascii_digit().then(|| 10 * number + i64::from(digit - b'0'));
+    (1..=digits_max).contains(&text.len()).then(|| text.iter().try_fold(0, add))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_number_is_what_its_type_would_read() {
+        let texts = (0..21).flat_map(|length| ["9", "0", "1"].map(|digit| digit.repeat(length)));
+        let texts = Vec::from_iter(texts.chain(["-1", "+1", " 1", "1 ", "1.0", "1e1", "/", ":"].map(String::from)));
+        let mut short = 0;
+        for oid in [Type::Int2, Type::Int4, Type::Int8, Type::Text, Type::Numeric].map(Type::oid) {
+            for (text, number) in texts.iter().filter_map(|text| Some((text, short_number(oid, text.as_bytes())?))) {
+                assert_eq!(wire::read_parameter(oid, false, text.as_bytes()), Ok(Value::Int(number)), "{oid} {text}");
+                short += 1;
+            }
+        }
+        assert_eq!(short, 3 * (4 + 9 + 18));
     }
 }

@@ -242,6 +242,6 @@ fn with_length(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>))
 
 /// A zero byte would end the string early and garble the message, so it is left out.
 fn string(out: &mut Vec<u8>, text: &str) {
-    out.extend(text.bytes().filter(|&byte| byte != 0));
+    text.as_bytes().split(|&byte| byte == 0).for_each(|part| out.extend_from_slice(part));
     out.push(0);
 }

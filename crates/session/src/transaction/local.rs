@@ -82,6 +82,13 @@ impl Transaction {
         }
         // Once it has a snapshot, only COMMIT needs the leader.
         let may_leave = ending == Ending::Commit || (ending == Ending::Rollback && !self.has_answered());
+        let known_rights = match (&self.program.identity, &self.rights) {
+            (None, _) => Some(Rights::ADMINISTRATOR),
+            (_, kept) => kept.as_ref().filter(|(_, schema)| attempt.view.has_schema_version(schema)).map(|it| it.0),
+        };
+        if let Some(rights) = known_rights.filter(|_| !may_leave) {
+            return self.run_calls(ending, may_leave, has_caught_up, rights, attempt);
+        }
         let known = self.known.as_deref().filter(|known| {
             let is_its_call = |call: &Call| Arc::ptr_eq(&call.statement, &known.statement);
             may_leave
@@ -108,7 +115,7 @@ impl Transaction {
             Err(error) => return Progress::Done(LocalResult::Failed(Cause::Error(error))),
         };
         let remember = |class| {
-            if let Some((known, receipt)) = known.zip(receipt) {
+            if let Some((known, receipt)) = known.zip(receipt.as_ref()) {
                 known.note_class(class, attempt.view.schema_version(receipt.position), self.search_path());
             }
         };
@@ -137,6 +144,8 @@ impl Transaction {
             Ok(true) => return self.run_calls(ending, may_leave, has_caught_up, rights, attempt),
             Ok(false) => {
                 remember(Class::Reads(rights));
+                let schema = receipt.filter(|_| !may_leave).and_then(|it| attempt.view.schema_version(it.position));
+                self.rights = schema.map(|schema| (rights, schema));
                 return self.run_calls(ending, may_leave, has_caught_up, rights, attempt);
             }
         };

@@ -46,8 +46,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, OwnerId, Position, SiteId, Workload};
-use tidemark_core::{CopiesRead, Freshness, ReadRequest};
+use tidemark_core::{CopiesRead, Freshness, ReadRequest, SchemaVersion};
 use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Input, Program, Read, Statement, errors};
+use tidemark_sql::Rights;
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_sql::setting::{COUNTERS, changed};
 use tidemark_value::{ChangedSettings, Result, SqlError, Timestamp, sqlstate};
@@ -129,6 +130,8 @@ pub struct Transaction {
     interactive: Option<Box<Interactive>>,
     /// That of the last call's statement.
     pub known: Option<Arc<Known>>,
+    /// Those of its role, which hold for as long as the node has this schema.
+    rights: Option<(Rights, SchemaVersion)>,
     pub route: route::Route,
     /// How it avoids the fate of an earlier try. It is set before its first run.
     pub remedy: Option<Remedy>,
@@ -232,6 +235,7 @@ impl Transaction {
             },
             interactive: None,
             known: None,
+            rights: None,
             route: Default::default(),
             remedy: None,
             habit: None,

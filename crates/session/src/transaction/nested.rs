@@ -89,6 +89,7 @@ impl Transaction {
             // These are of its snapshot. The copy replays its calls on another, and asks for its id again.
             interactive: _,
             draft: _,
+            rights: _,
             request_id_checked_for: _,
             memory: _,
             // Its lease ends with it. The copy keeps how it was asked for.

@@ -587,6 +587,10 @@ impl Execution {
             return self.refresh_or_conclude(run);
         };
         let notes = || run.report.answers.iter().map(|answer| &answer.notes);
+        let wants_none = || interactive.deferred_rows.is_empty() && notes().all(|notes| notes.for_update.is_empty());
+        if self.ending == Ending::StayOpen && wants_none() {
+            return self.refresh_or_conclude(run);
+        }
         let wanted: Vec<&Bytes> = match (self.ending, &*remedy) {
             (Ending::StayOpen, _) => notes().flat_map(|notes| &notes.for_update).collect(),
             (Ending::Commit, &Some(Remedy::CompareAndSet(lost_at))) if self.queueings == 0 => {

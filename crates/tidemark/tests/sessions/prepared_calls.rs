@@ -90,3 +90,117 @@ fn a_known_call_is_refused_to_another_role_and_after_a_revocation() {
     assert!(call(&mut founder, "free").contains("[10]"));
     assert_eq!(call(&mut reader, "free"), "bound; !42501; idle");
 }
+
+fn call_with(wire: &mut Wire, statement: &str, values: &[&str]) -> String {
+    wire.bind("", statement, values, false).execute("", 0).message(b'S', &[]).replies()
+}
+
+#[test]
+fn a_block_of_calls_in_one_piece_is_answered_as_one_through_named_portals() {
+    let (_cluster, mut wire, _) = start();
+    let statements = [
+        ("begin", "BEGIN"),
+        ("start", "START TRANSACTION READ ONLY"),
+        ("commit", "COMMIT"),
+        ("read", FREE),
+        ("write", "UPDATE stock SET free = free WHERE owner = 'A' AND id = 1 RETURNING free"),
+        ("fail", "SELECT free / 0 FROM stock"),
+    ];
+    statements.iter().for_each(|(name, sql)| wire.parse(name, sql).check_sync("parsed; idle"));
+    let (mut different, mut portals) = (std::collections::BTreeSet::new(), 0);
+    for (number, is_pipelined) in (0..6usize.pow(3)).flat_map(|number| [(number, false), (number, true)]) {
+        let names = [number % 6, number / 6 % 6, number / 36, 2].map(|at| statements[at].0);
+        let [short, long] = [false, true].map(|is_named| {
+            let mut replies = Vec::new();
+            for (at, name) in names.iter().enumerate() {
+                portals += 1;
+                let portal = if is_named { portals.to_string() } else { String::new() };
+                wire.bind(&portal, name, &[], false)
+                    .message(b'D', &[b"P", portal.as_bytes(), b"\0"])
+                    .execute(&portal, 0);
+                if !is_pipelined || at >= 2 {
+                    replies.push(wire.message(b'S', &[]).replies());
+                }
+            }
+            replies
+        });
+        assert_eq!(short, long, "{names:?}");
+        different.insert(short);
+    }
+    assert!(different.len() > 100, "{}", different.len());
+}
+
+/// With an OFFSET a query always takes the machine.
+#[test]
+fn a_row_fetched_by_its_key_is_the_one_that_the_machine_finds() {
+    let (cluster, mut founder, _) = start();
+    founder.check(
+        "CREATE TABLE wide (owner text, id integer, code text, gone integer, note text, PRIMARY KEY (owner, id, code));
+         INSERT INTO wide VALUES ('A', 1, 'x', 1, 'short'), ('A', 2, '', 2, repeat('long', 9000)), ('A', 3, 'x', 3, NULL)",
+        "CREATE TABLE; INSERT 0 3; idle",
+    );
+    founder.check("ALTER TABLE wide DROP gone, ADD added integer DEFAULT 7", "ALTER TABLE; idle");
+    founder.check("CREATE ROLE nobody LOGIN PASSWORD 'secret'", "CREATE ROLE; idle");
+    let mut nobody = connect_as(&cluster, "A", "nobody");
+    let mut different = std::collections::BTreeSet::new();
+    let mut compare = |wire: &mut Wire| {
+        for outputs in ["*", "note", "added, code", "id, id", "_version", ""] {
+            for (owner, names) in [("$1", ["A", "B", ""]), ("('{A,NULL}'::text[])[$1]", ["1", "2", "3"])] {
+                let sql =
+                    format!("SELECT {outputs} FROM wide WHERE owner = {owner} AND id = $2 AND code = $3 LIMIT 21");
+                let keys = [["1", "x"], ["2", ""], ["3", "x"], ["4", "x"], ["1", "y"]];
+                for values in names.iter().flat_map(|name| keys.map(|[id, code]| [name, id, code])) {
+                    let [direct, usual] = [sql.clone(), format!("{sql} OFFSET 0")]
+                        .map(|sql| wire.statement(&sql, &values).message(b'S', &[]).replies());
+                    assert_eq!(direct, usual, "{sql} with {values:?}");
+                    different.insert(direct);
+                }
+            }
+        }
+    };
+    compare(&mut founder);
+    compare(&mut nobody);
+    founder.check(
+        "BEGIN; DELETE FROM wide WHERE id = 3; INSERT INTO wide VALUES ('A', 4, 'x', 'new'); UPDATE wide SET added = 8 WHERE id = 1",
+        "BEGIN; DELETE 1; INSERT 0 1; UPDATE 1; open",
+    );
+    compare(&mut founder);
+    founder.check("COMMIT", "COMMIT; idle");
+    assert!(different.iter().any(|replies| replies.contains("!42501")));
+    assert!(different.len() > 20, "{}", different.len());
+}
+
+/// Such an answer is kept as it is, and not by its digest.
+#[test]
+fn a_commit_notices_any_change_of_a_short_answer() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.parse("free", "SELECT free FROM stock WHERE owner = 'A' AND id = $1").check_sync("parsed; idle");
+    for (change, commit) in [
+        ("UPDATE stock SET free = free WHERE id = 2", "COMMIT; idle"),
+        ("UPDATE stock SET free = 266 WHERE id = 2", "!40001; idle"),
+        ("UPDATE stock SET free = 0 WHERE id = 2", "!40001; idle"),
+        ("UPDATE stock SET free = NULL WHERE id = 2", "!40001; idle"),
+        ("DELETE FROM stock WHERE id = 2", "!40001; idle"),
+        ("INSERT INTO stock VALUES ('A', 2, NULL)", "!40001; idle"),
+        ("ALTER TABLE stock ALTER free TYPE bigint", "!40001; idle"),
+    ] {
+        // Or it would be taken for a retry, and keep the other waiting.
+        wire.value("SELECT 1");
+        wire.check("BEGIN", "BEGIN; open");
+        assert!(call_with(&mut wire, "free", &["2"]).ends_with("open"));
+        wire.check(TAKE, "UPDATE 1; open");
+        assert!(!other.query(change).replies().contains('!'));
+        wire.check("COMMIT", commit);
+    }
+}
+
+#[test]
+fn an_open_block_does_not_keep_rights_that_its_role_has_lost() {
+    let (cluster, mut founder, _) = start();
+    let mut clerk = log_in_as(&cluster, "A", "clerk", "tidemark_admin");
+    clerk.parse("free", FREE).check_sync("parsed; idle");
+    clerk.check("BEGIN", "BEGIN; open");
+    assert!([(); 3].iter().all(|()| call(&mut clerk, "free").contains("[10]")));
+    founder.check("REVOKE tidemark_admin FROM clerk; GRANT tidemark_writer TO clerk", "REVOKE ROLE; GRANT ROLE; idle");
+    clerk.check("CREATE TABLE more (id integer PRIMARY KEY)", "!42501; failed");
+}

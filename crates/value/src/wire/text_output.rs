@@ -9,6 +9,7 @@ use crate::Value;
 pub fn write_text(value: &Value, out: &mut Vec<u8>) {
     match value {
         Value::Null => {}
+        &Value::Bool(is_true) => out.push(if is_true { b't' } else { b'f' }),
         Value::Text(text) => out.extend_from_slice(text.as_bytes()),
         Value::Int(number) => out.extend_from_slice(itoa::Buffer::new().format(*number).as_bytes()),
         _ => write!(out, "{value}").expect("writing to memory cannot fail"),
