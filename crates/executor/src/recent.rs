@@ -115,7 +115,8 @@ mod tests {
             let results = (!number.is_multiple_of(5)).then(|| vec![Column { origin, ..Column::new("free", of) }]);
             let text = format!("SELECT $1, '{}'", "x".repeat(number % 7 * 200));
             let statement = Statement { text, parameters: vec![of; 1 + number % 2], results, declared: None };
-            let settings = (number % 4 > 0).then(|| Arc::new(vec![("a".to_owned(), "b".repeat(number / 8 % 3))]));
+            let settings =
+                (!number.is_multiple_of(4)).then(|| Arc::new(vec![("a".to_owned(), "b".repeat(number / 8 % 3))]));
             Call { settings, ..Call::new(statement.into(), Input::Parameters(vec![Value::Int(number as i64)])) }
         };
         let shown =

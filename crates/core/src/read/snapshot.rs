@@ -145,16 +145,11 @@ impl Snapshot {
         if let Some(at) = self.exactly {
             return self.run_exactly_at(at, view, now, budget, statement);
         }
-        let Self { asked_at, time_lead, rehearses_for, .. } = *self;
+
         let mut before = std::mem::take(&mut self.anchor);
         let at = before.position.unwrap_or(view.position());
-        // What it has read and written is the run's, and comes back only if that is done.
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
-        std::mem::swap(&mut run.writes, &mut self.writes);
-        run.newest_seen = std::mem::replace(&mut self.newest_seen, Position::MIN);
-        run.usage = std::mem::replace(&mut self.usage, Usage::Undecided);
-        let copies_read = std::mem::take(&mut self.copies_read);
-        self.may_miss_commit = false;
+        self.hand_over(&mut run, view);
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let is_pinned = before.pin.as_ref().is_some_and(|pin| pin.is_of(&view.readers, at));
         run.pin = if is_pinned { None } else { view.readers.pin(at) };
@@ -168,16 +163,13 @@ impl Snapshot {
             self.anchor = Anchor { pin: run.pin.or(before.pin.take()), schema: None, plan: None, ..before };
             return Step::Replay;
         }
-        (run.can_write, run.limit) = (self.can_write, before.limit);
-        (run.request, run.asked_at) = (Some(self.request), Some(asked_at));
-        run.rehearses_for = rehearses_for.filter(|&site| view.plan().placement.has_site(site));
-        run.copies_read = (self.can_write || view.wants_copies_read(self.request)).then_some(copies_read);
+        run.limit = before.limit;
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
         let keeps_pin = is_pinned && run.at == at;
         let new_pin = if keeps_pin { None } else { run.pin.take().or_else(|| view.readers.pin(run.at)) };
-        self.time_lead = time_lead.max(run.time_lead);
+        self.time_lead = self.time_lead.max(run.time_lead);
         let request = self.request.allowing_for(self.time_lead);
         let accepted = view.accept(now, request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
@@ -232,6 +224,19 @@ impl Snapshot {
                 Step::Done(value)
             }
         }
+    }
+
+    /// What it has read and written becomes the `run`'s, and comes back only if that is done.
+    #[inline]
+    fn hand_over(&mut self, run: &mut Run, view: &View) {
+        std::mem::swap(&mut run.writes, &mut self.writes);
+        run.newest_seen = std::mem::replace(&mut self.newest_seen, Position::MIN);
+        run.usage = std::mem::replace(&mut self.usage, Usage::Undecided);
+        let copies_read = std::mem::take(&mut self.copies_read);
+        run.copies_read = (self.can_write || view.wants_copies_read(self.request)).then_some(copies_read);
+        (run.can_write, run.request, run.asked_at) = (self.can_write, Some(self.request), Some(self.asked_at));
+        run.rehearses_for = self.rehearses_for.filter(|&site| view.plan().placement.has_site(site));
+        self.may_miss_commit = false;
     }
 
     pub fn position(&self) -> Option<Position> {
