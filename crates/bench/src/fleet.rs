@@ -180,7 +180,7 @@ impl Worker {
     async fn start(setup: &Setup) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["bench", "--as-worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut process = command.process_group(0).kill_on_drop(true).spawn().context("cannot start a worker")?;
+        let mut process = command.kill_on_drop(true).spawn().context("cannot start a worker")?;
         let mut orders = process.stdin.take().expect("it is piped");
         let replies = BufReader::new(process.stdout.take().expect("it is piped"));
         send(&mut orders, setup).await?;

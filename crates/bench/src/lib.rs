@@ -66,7 +66,11 @@ pub fn run(mut options: Options) -> Result<()> {
     }
     let cluster_text = cluster_text(options.cluster.as_deref())?;
     let topology = Topology::parse(&cluster_text).context("the cluster file is wrong")?;
-    for site in options.sites.iter().chain(options.surge.iter().map(|surge| &surge.site)) {
+    for site in options
+        .sites
+        .iter()
+        .chain(options.surge.iter().map(|surge| &surge.site).filter(|it| *it != options::EVERY_SITE))
+    {
         ensure!(topology.sites.contains(site), "no site is named {site}; there are {}", topology.sites.join(", "));
     }
     if options.sites.is_empty() {

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::freight::transactions::{Kind, Style};
 
+/// In place of a site's name in `--surge`.
+pub const EVERY_SITE: &str = "*";
+
 #[derive(Args, Serialize)]
 pub struct Options {
     /// A cluster file, or one that is built in: cluster, acyclic, mutual, dense or world [default: the one that --endpoints
@@ -67,7 +70,7 @@ pub struct Options {
     /// Also write the report to this file, with a timeline
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
-    /// Multiply a site's rate for a while, from FROM seconds into the window, e.g. CNSHA:4:10:10
+    /// Multiply a site's rate for a while, from FROM seconds into the window, e.g. CNSHA:4:10:10, or '*:2:10:10' for every site
     #[arg(long, value_name = "SITE:FACTOR:FROM:SECONDS", value_parser = surge)]
     pub surge: Vec<Surge>,
     /// Run `tidemark fault ARGS` AT seconds into the window; leader@SITE names the node that leads a site, and

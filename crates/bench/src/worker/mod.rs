@@ -22,6 +22,7 @@ use self::arrivals::Arrivals;
 use self::messages::{Order, Reply, Schedule, Setup, receive, send};
 use self::site::Site;
 use self::timer::{Pauses, Timer};
+use crate::options::EVERY_SITE;
 use crate::tally::Second;
 
 /// How long answers may take once the load has ended. Later ones count as never.
@@ -29,6 +30,9 @@ const GRACE: Duration = Duration::from_secs(10);
 
 /// Obeys the orders on standard input until it closes.
 pub fn run() -> Result<()> {
+    // Linux shares a full machine out by sessions, and each local node has its own. All the workers together would get one
+    // node's share, and their queue would pass for the store's. This also keeps Ctrl-C from them.
+    let _ = rustix::process::setsid();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
         if let Err(error) = serve().await {
@@ -74,7 +78,8 @@ async fn offer(sites: &[Rc<Site>], start: Instant, schedule: &Schedule, random: 
     let timer = Timer::new().context("cannot make a timer")?;
     let (mut processes, mut due) = (Vec::new(), BinaryHeap::new());
     for (index, site) in sites.iter().enumerate() {
-        let surges: Vec<_> = schedule.surges.iter().filter(|surge| surge.site == site.name).collect();
+        let surges: Vec<_> =
+            schedule.surges.iter().filter(|surge| [&*site.name, EVERY_SITE].contains(&&*surge.site)).collect();
         let rate = schedule.rate * site.share;
         processes.push(Arrivals::new(rate, &surges, schedule.warmup as f64, schedule.load_seconds() as f64));
         due.extend(processes[index].next(random).map(|time| Reverse((time, index))));
