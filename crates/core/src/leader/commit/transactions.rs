@@ -50,9 +50,9 @@ impl Transactions {
         self.queued.len()
     }
 
-    /// The id that the next to arrive will get.
-    pub fn next_id(&self) -> TransactionId {
-        self.next_id
+    /// The id that is `count` behind the first in line, or else the one that the next to arrive will get.
+    pub fn id_behind(&self, count: u64) -> TransactionId {
+        self.queued.front().map_or(self.next_id, |first| TransactionId(first.0 + count).min(self.next_id))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (TransactionId, &Transaction)> {

@@ -12,6 +12,8 @@ use crate::leader::commit::waiting::TransactionId;
 
 /// This many transactions meeting fences in one period is more than chance.
 const CONTENDED_COUNT: usize = 8;
+/// A tide waits for this many of the transactions that have yet to run.
+const QUEUED_AWAITED_MAX: u64 = 32;
 
 #[derive(Default)]
 pub(in crate::leader) struct TideDemand {
@@ -37,8 +39,8 @@ impl TideDemand {
         context: &Context,
         is_awaited: impl Fn(SiteId) -> bool,
     ) -> bool {
-        // Latecomers are not waited for, or a busy site would never move on.
-        let latecomers = *self.latecomers.get_or_insert(transactions.next_id());
+        // Latecomers are not waited for, or a busy site would never move on. Nor is a backlog, or it would hold up every site below.
+        let latecomers = *self.latecomers.get_or_insert_with(|| transactions.id_behind(QUEUED_AWAITED_MAX));
         let mut from_below = transactions.waiting.fencing().filter(|&site| context.is_above(site));
         transactions.has_runnable(latecomers) || from_below.any(is_awaited)
     }
