@@ -10,13 +10,16 @@ use bytes::Bytes;
 use tidemark_base::{Moment, Plan, Workload};
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View, Wait};
 use tidemark_executor::Call;
-use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Ran, Session, Submission};
+use tidemark_session::{
+    Cancelled, Host, Interruption, Location, Login, Metric, Ran, Session, StatementShape, Submission,
+};
 use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
+use crate::door::{Passage, Places};
 use crate::ledger::Ledger;
 use crate::protocol::{Frame, Hangup, Socket, reply, tag};
 use crate::registry::{Registration, Revocation};
@@ -43,6 +46,8 @@ struct Connection {
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
     ledger: Ledger,
+    /// The open transaction's, if it has come to the doors.
+    places: Option<Result<Places, Box<Passage>>>,
     /// Ends a wait inside a transaction. Moving a timer on costs far less than making one for each statement.
     idle_timer: Option<Pin<Box<Sleep>>>,
 }
@@ -62,6 +67,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
         is_confined: login.is_confined,
         resumed: Instant::now(),
         ledger: Ledger::default(),
+        places: None,
         idle_timer: None,
     };
     let mut session = Session::new(connection, shared, login);
@@ -322,7 +328,27 @@ impl Host for Connection {
     }
 
     fn admits(&mut self, now: Moment, is_under_way: bool) -> bool {
-        self.front.shedding.admits(now) || is_under_way
+        self.front.shedding.admits(now, &self.front.doors.site) || is_under_way
+    }
+
+    fn enter(&mut self, kind: StatementShape, is_under_way: bool) -> bool {
+        if !matches!(self.places, Some(Ok(_))) {
+            self.places = Some(self.front.doors.enter(kind, is_under_way).map_err(Box::new));
+        }
+        matches!(self.places, Some(Ok(_)))
+    }
+
+    async fn wait_at_door(&mut self, time_max: Option<Duration>) -> Result<bool, Cancelled> {
+        let Some(Err(passage)) = self.places.take() else { unreachable!("it has failed to enter") };
+        let _waiting = self.registration.signals.caller.watch.waiting(Wait::Door, None);
+        let places = tokio::select! {
+            biased;
+            places = passage.wait() => places,
+            () = sleep(time_max.unwrap_or(Duration::MAX)) => None,
+            cancelled = self.stopped() => return Err(cancelled),
+        };
+        (self.places, self.resumed) = (places.map(Ok), Instant::now());
+        Ok(self.places.is_some())
     }
 
     async fn submit(&mut self, request: Request) -> Submission {
@@ -338,6 +364,9 @@ impl Host for Connection {
         };
         self.resumed = Instant::now();
         self.registration.signals.set_ticket(None);
+        if let (Ok(Outcome::Finished(finished)), Some(Ok(places))) = (&outcome, &self.places) {
+            self.front.doors.note_answer(places, finished);
+        }
         Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled }
     }
 
@@ -388,6 +417,7 @@ impl Host for Connection {
 
     fn note_transaction_over(&mut self) {
         self.ledger.forget(&self.registration);
+        self.places = None;
     }
 
     fn record(&self, metric: Metric) {

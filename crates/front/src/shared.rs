@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 
 use crate::accounts::Accounts;
 use crate::activity::Inquirer;
+use crate::door::Doors;
 use crate::memory::client_pools;
 use crate::protocol::login::Gate;
 use crate::redirection::Redirection;
@@ -40,6 +41,7 @@ pub struct Front {
     /// The queue for the client threads that readers join once they have had their turn. See `Connection::yield_now`.
     pub reader_queue: Semaphore,
     pub shedding: Arc<Shedding>,
+    pub doors: Doors,
     pub tally: Arc<Tally>,
     pub registry: Arc<Registry>,
     pub inquirer: Arc<Inquirer>,
@@ -103,6 +105,7 @@ impl Front {
             wrong_password_warning: LogThrottle::default(),
             full_warning: LogThrottle::default(),
             shedding: Arc::default(),
+            doors: Doors::default(),
             threads: Threads::new(config.threads),
             tally: config.tally,
             limits: config.limits,

@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_base::Moment;
 
-/// Between two probes while the node is shedding, and otherwise.
+use crate::door::{Door, Stage};
+
+/// Between two probes while the node is shedding or its door is strained, and otherwise.
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const CALM_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// Probes that are this late for so long are more than a burst, such as a crowd logging in.
@@ -34,7 +36,7 @@ const SHARE_MAX: u32 = WHOLE - 8;
 pub struct Shedding {
     probe_at: AtomicU64,
     /// These two copy the controller's state, so that a transaction takes no lock.
-    is_shedding: AtomicBool,
+    is_watchful: AtomicBool,
     share: AtomicU32,
     arrivals: AtomicU32,
     controller: Mutex<Controller>,
@@ -57,26 +59,27 @@ struct Controller {
 }
 
 impl Shedding {
-    pub fn admits(self: &Arc<Self>, now: Moment) -> bool {
+    pub fn admits(self: &Arc<Self>, now: Moment, door: &Arc<Door>) -> bool {
         let (due, arrival) = (self.probe_at.load(Relaxed), self.arrivals.fetch_add(1, Relaxed));
-        let interval = if self.is_shedding.load(Relaxed) { PROBE_INTERVAL } else { CALM_PROBE_INTERVAL };
+        let interval = if self.is_watchful.load(Relaxed) { PROBE_INTERVAL } else { CALM_PROBE_INTERVAL };
         if now.0 >= due && self.probe_at.compare_exchange(due, (now + interval).0, Relaxed, Relaxed).is_ok() {
             if now.since(Moment(due)) > CALM {
                 // Nobody was waiting while nobody came.
                 self.share.store(0, Relaxed);
             }
-            tokio::spawn(self.clone().probe(now, Instant::now(), arrival));
+            tokio::spawn(self.clone().probe(now, Instant::now(), arrival, door.clone()));
         }
         let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.
         arrival.wrapping_mul(99) % WHOLE >= share
     }
 
-    async fn probe(self: Arc<Self>, now: Moment, sent: Instant, arrival: u32) {
+    async fn probe(self: Arc<Self>, now: Moment, sent: Instant, arrival: u32, door: Arc<Door>) {
         let waited = Wait { time: sent.elapsed(), statements: self.arrivals.load(Relaxed).wrapping_sub(arrival) };
+        door.note(Stage::ClientThreads, waited.reaches(TARGET));
         let (mut controller, back_at) = (self.controller.lock(), now + waited.time);
         self.share.store(controller.note_probe(back_at, waited), Relaxed);
-        self.is_shedding.store(back_at < controller.shedding_until, Relaxed);
+        self.is_watchful.store(back_at < controller.shedding_until || door.is_strained(), Relaxed);
     }
 }
 

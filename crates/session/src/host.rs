@@ -15,6 +15,7 @@ use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, SqlState, Timestamp};
 
+use crate::StatementShape;
 use crate::memory::ClientPools;
 use crate::protocol::{Frame, Hangup};
 use crate::settings::Settings;
@@ -103,6 +104,13 @@ pub trait Host {
     /// Whether the node can take on a new transaction. If not, the transaction is refused as overload.
     /// One that `is_under_way` is only counted.
     fn admits(&mut self, now: Moment, is_under_way: bool) -> bool;
+
+    /// Whether the site has room for a block or a write, whose `kind` is its first statement's. It always has for one that
+    /// `is_under_way`, or has entered before. If not, [`Self::wait_at_door`] must follow.
+    fn enter(&mut self, kind: StatementShape, is_under_way: bool) -> bool;
+
+    /// Says whether room was found. If not, the transaction is refused as overload.
+    async fn wait_at_door(&mut self, time_max: Option<Duration>) -> Result<bool, Cancelled>;
 
     /// Sends a request to the site's leader, and waits for its outcome.
     ///

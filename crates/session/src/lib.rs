@@ -57,6 +57,7 @@ mod validation;
 mod watch;
 
 pub use forecast::Forecast;
+pub use forecast::StatementShape;
 pub use forwarding::Forwarded;
 pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission};
 pub use known::KnownStatements;

@@ -111,6 +111,11 @@ impl Retries {
         transaction.remedy = remedy;
     }
 
+    /// Of the open transaction's first statement.
+    pub fn shape(&self) -> Option<StatementShape> {
+        self.open.as_ref().map(|open| StatementShape::of(&open.first))
+    }
+
     /// The open block is about to commit.
     pub fn learn_from(&self, transaction: &Transaction, view: &View, forecast: &Forecast, now: Moment) {
         let Some(kind) = self.open.as_ref().and_then(|open| open.writer_kind) else { return };

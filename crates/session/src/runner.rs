@@ -3,6 +3,8 @@
 //! No decision about a transaction is made here. This is about threads, waits and their limits, and about what a
 //! transaction holds at the leader until it ends.
 
+mod entering;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -121,11 +123,6 @@ impl<H: Host> Runner<H> {
             waited_read: None,
             ending_leases: Vec::new(),
         }
-    }
-
-    /// Whether the node takes on the transaction's next calls. However busy it is, it sees a block through, and its retry too.
-    pub fn admits(&mut self, transaction: &Transaction, now: Moment) -> bool {
-        self.host.admits(now, transaction.has_answered() || self.retries.awaits(transaction, now))
     }
 
     /// Runs a transaction's unanswered calls, as [`Transaction::execute`]. Also says whether it was sent to the leader.
@@ -318,6 +315,9 @@ impl<H: Host> Runner<H> {
             self.claim = None;
             self.leave_queues();
             return Box::pin(self.forward(request, limit)).await;
+        }
+        if let Some(refused) = self.enter_with_write(&request, *limit).await {
+            return refused;
         }
         request.queueing = self.queue_id.take().map(Queueing::Leave);
         request.lease = self.retries.expected_back_within(self.has_inherited_place);

@@ -241,9 +241,28 @@ pub struct Finished {
     pub unconfirmed: Option<Vec<(OwnerId, SiteId)>>,
     #[n(11)]
     pub waited_read: Option<Box<WaitedRead>>,
+    #[n(12)]
+    pub strain: Option<Strain>,
     /// Set by the gateway if only single nodes or copies of the `absent` sites lack it.
     #[cbor(skip)]
     pub is_at_each_site: bool,
+}
+
+/// The leader asks the nodes to send less. See `core/src/leader/commit/strain.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Strain {
+    /// Of everything.
+    #[n(0)]
+    pub of_site: bool,
+    /// Of transactions like this one.
+    #[n(1)]
+    pub of_kind: bool,
+    /// Of wide writes, for a holder's sake.
+    #[n(2)]
+    pub of_wide: bool,
+    /// This asks for nothing. It tells the node that transactions like this one are wide writes.
+    #[n(3)]
+    pub is_wide: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -159,6 +159,9 @@ pub struct Ping {
     /// From format 12: the next ping may take this long. With `is_question`, the receiver need send none but the echoes.
     #[n(35)]
     pub next_within: Option<Duration>,
+    /// Work is queueing at the sender, so the receiver should hold its wide writes back.
+    #[n(36)]
+    pub is_strained: Option<bool>,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.

@@ -33,6 +33,8 @@ use crate::site::{Frontier, SiteState};
 pub(super) const CONNECTING_ROUND_TRIPS: u32 = 4;
 
 pub(super) struct Contacts {
+    /// Whether work has been queueing at this leader, as its pings say.
+    pub is_strained: bool,
     context: Arc<Context>,
     term: Term,
     sites: BTreeMap<SiteId, Contact>,
@@ -93,6 +95,8 @@ struct Contact {
     busy_until: Moment,
     /// Whether it has with this one, by its last ping.
     is_hurried: bool,
+    /// Until when work is taken to be queueing there.
+    strained_until: Moment,
     /// Whether either site is the other's eager peer, so that writes need proof of contact.
     is_eager: bool,
     /// The runs that have needed it as an eager peer. The count fades at each beat.
@@ -245,6 +249,7 @@ impl Contacts {
             unasked,
             has_rhythm,
             calls_at: Moment::MAX,
+            is_strained: false,
             first_awaited,
             interest,
             assurances: given,
@@ -448,13 +453,28 @@ impl Contacts {
 
     /// By how much round trips exceed the plan's, as far as that is this site's doing: most of them must show it.
     pub fn own_link_delay(&self, now: Moment) -> Duration {
+        let excesses = self.link_delays(now);
+        excesses.get(excesses.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    pub fn worst_link_delay(&self, now: Moment) -> Duration {
+        self.link_delays(now).pop().unwrap_or_default()
+    }
+
+    pub fn has_strained_holder(&self, now: Moment) -> bool {
+        let holders = self.context.placement().audience(self.context.site);
+        holders.into_iter().any(|site| self.sites.get(&site).is_some_and(|it| now < it.strained_until))
+    }
+
+    /// The least first.
+    fn link_delays(&self, now: Moment) -> Vec<Duration> {
         let Context { plan, site: own, tuning, .. } = &*self.context;
         let answering =
             self.sites.iter().filter(|(_, it)| it.is_active(now) && !it.is_silent(now, tuning.timeouts.silence));
         let excess = |(&site, it): (_, &Contact)| Some(it.round_trip?.saturating_sub(plan.round_trip(*own, site)));
         let mut excesses: Vec<_> = answering.filter_map(excess).collect();
         excesses.sort_unstable();
-        excesses.get(excesses.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        excesses
     }
 
     /// Whether `site` answers, and has two lanes by its last ping.

@@ -17,11 +17,13 @@ use crate::job::TimeLimit;
 use crate::replies::Checkpoint;
 use crate::runner::{Runner, Unfinished};
 use crate::transaction::{Cause, Conclusion, Ending, Results, Transaction};
-use crate::{Host, Metric, Ran, errors};
+use crate::{Cancelled, Host, Metric, Ran, errors};
 
 /// Calls that have begun to run, and have not been answered.
 pub(super) struct UnderWay {
     progress: Result<Conclusion, Box<Unfinished>>,
+    /// A block that has yet to begin. The `progress` is then what becomes of it if it may not.
+    at_door: Option<Box<Transaction>>,
     ending: Ending,
     limit: TimeLimit,
     is_replayed: bool,
@@ -48,11 +50,15 @@ impl<H: Host> Session<H> {
         self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
         let standby = transaction.await_standby(self.settings.awaits_standby);
         let awaits_standby = matches!(standby, Ok(true));
+        let mut at_door = None;
         let progress = if let Err(error) = standby {
             Ok(Conclusion::Failed(None, Cause::Error(error)))
-        } else if self.runner.admits(&transaction, limit.began) {
+        } else if !self.runner.admits(&transaction, limit.began) {
+            Ok(Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)))
+        } else if self.runner.enter(&transaction, ending, limit.began) {
             self.runner.begin(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit)
         } else {
+            at_door = Some(transaction);
             Ok(Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)))
         };
         match progress {
@@ -66,7 +72,9 @@ impl<H: Host> Session<H> {
                 self.note_commit(results, false, latency);
                 self.reply_at_once(results, ending, latency);
             }
-            progress => return Some(Box::new(UnderWay { progress, ending, limit, is_replayed, awaits_standby })),
+            progress => {
+                return Some(Box::new(UnderWay { progress, at_door, ending, limit, is_replayed, awaits_standby }));
+            }
         }
         None
     }
@@ -92,7 +100,20 @@ impl<H: Host> Session<H> {
     }
 
     pub(super) async fn finish_calls(&mut self, under_way: Box<UnderWay>) -> Result<()> {
-        let UnderWay { progress, ending, limit, is_replayed, awaits_standby } = *under_way;
+        let UnderWay { mut progress, at_door, ending, mut limit, is_replayed, awaits_standby } = *under_way;
+        let arrived = limit.began;
+        if let Some(transaction) = at_door {
+            match Box::pin(self.runner.wait_at_door(limit)).await {
+                Ok(true) => {
+                    limit.restart_defaults(self.host().now());
+                    let (is_block, newest_seen) = (self.block.has_begun(), self.history.newest_seen());
+                    progress = self.runner.begin(transaction, ending, is_block, newest_seen, limit);
+                    limit.began = arrived;
+                }
+                Ok(false) => {}
+                Err(Cancelled) => progress = Ok(Conclusion::Failed(None, Cause::Error(errors::cancelled()))),
+            }
+        }
         let (conclusion, is_write) = match progress {
             Ok(conclusion) => (conclusion, false),
             Err(unfinished) => self.runner.finish(unfinished).await,

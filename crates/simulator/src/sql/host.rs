@@ -216,6 +216,15 @@ impl Host for SimulatedHost {
         is_under_way || !dice.chance(*shedding)
     }
 
+    /// The door's refusals would be no different from those above, nor its waits from a slow client's.
+    fn enter(&mut self, _: tidemark_session::StatementShape, _: bool) -> bool {
+        true
+    }
+
+    async fn wait_at_door(&mut self, _: Option<Duration>) -> Result<bool, Cancelled> {
+        unreachable!("every transaction enters at once")
+    }
+
     async fn submit(&mut self, request: Request) -> Submission {
         self.ask(Effect::Submit { request, awaits_outcome: true });
         let mut was_cancelled = false;

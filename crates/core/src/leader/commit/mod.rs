@@ -26,6 +26,7 @@ pub(super) mod scheduler;
 mod schema_queue;
 mod showing;
 mod spreading;
+mod strain;
 mod tally;
 mod transaction;
 mod transactions;

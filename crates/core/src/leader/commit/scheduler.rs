@@ -37,6 +37,7 @@ use super::prefetch::Prefetch;
 use super::row_queues::RowQueues;
 use super::schema_queue::SchemaQueue;
 use super::spreading::Spreading;
+use super::strain::Gauge;
 use super::tally::Tally;
 use super::transaction::Transaction;
 use super::transactions::{Order, Transactions};
@@ -47,9 +48,13 @@ use crate::leader::control::schema::demand::Demand;
 use crate::leader::time::chooser::sampler::Sampler;
 use crate::{DiskError, Outcome, Output, Queueing, Refusal, Request, RowRequest, Status, Term};
 
+/// Other threads have about this many transactions at any time, if they keep up.
+const RUNNING_AHEAD_USUAL: usize = 8;
+
 pub(in crate::leader) struct Scheduler {
     context: Arc<Context>,
     admission: Admission,
+    pub strain: Gauge,
     transactions: Transactions,
     prefetch: Prefetch,
     execution: Execution,
@@ -71,6 +76,7 @@ impl Scheduler {
     pub fn new(context: Arc<Context>, term: Term, tide: Tick, schema: ChangeNumber) -> Self {
         Self {
             admission: Admission::new(&context.tuning),
+            strain: Gauge::new(&context),
             transactions: Transactions::default(),
             prefetch: Prefetch::new(term),
             execution: Execution::new(context.clone(), term),
@@ -187,6 +193,7 @@ impl Scheduler {
             }
             None => {}
         }
+        self.strain.note_arrival();
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
         program.into_iter().for_each(|program| self.prefetch.push(id, program));
@@ -262,6 +269,9 @@ impl Scheduler {
         }
         if !self.transactions.waiting.has_woken() {
             self.late.fences.release_unclaimed(env.pending, &mut self.transactions.waiting);
+        }
+        if !self.has_work() && self.prefetch.len() < RUNNING_AHEAD_USUAL {
+            self.strain.note_drained(env.now);
         }
         if let Some(runs) = self.execution.exhausted_after().filter(|_| self.has_work()) {
             self.admission.note_cut_short(env.now, runs);

@@ -140,6 +140,7 @@ impl Contacts {
         contact.interest.clone_from(&ping.interest);
         contact.relay_keys.theirs = ping.relay_key;
         (contact.schema_in_force, contact.is_hurried) = (ping.schema_in_force, ping.is_hurried);
+        contact.strained_until = if ping.is_strained == Some(true) { now + silence } else { now };
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
@@ -239,6 +240,7 @@ impl Contacts {
                 relay_key,
                 is_time_provisional: host.time.is_provisional().then_some(true),
                 next_within: part.map(Part::period),
+                is_strained: self.is_strained.then_some(true),
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.
             let quiet_max = 3 * heartbeat + contact.slack() / 4 + contact.rhythm.lull;

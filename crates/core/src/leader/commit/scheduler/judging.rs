@@ -173,6 +173,8 @@ impl Scheduler {
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
         let mut writes = ran.writes.into_writes();
+        let rows = if manifest.is_some() { usize::MAX } else { writes.len() };
+        let strain = self.strain.read(env, it, rows, self.transactions.len());
         let users_from = writes.partition_point(|it| Fragment::of(&it.key).table.layout < LayoutId::PRIVATE);
         writes.splice(users_from..users_from, ran.receipts);
         match held {
@@ -205,6 +207,7 @@ impl Scheduler {
             waited_read: it.waited_read.take(),
             absent: absent.unwrap_or_default(),
             unconfirmed: Currency::unconfirmed(&self.context, env, it),
+            strain,
             is_at_each_site: false,
             grant,
         };
