@@ -86,7 +86,7 @@ pub fn start(sites: &Neighbourhood) -> std::io::Result<()> {
 }
 
 /// The main thread is never moved, so it has the cores that the operator has given the process.
-fn allowed_cores() -> Vec<usize> {
+pub fn allowed_cores() -> Vec<usize> {
     let cores = sched_getaffinity(Some(getpid())).unwrap_or_default();
     (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect()
 }

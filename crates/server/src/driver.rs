@@ -16,6 +16,7 @@ use crate::background::BackgroundPool;
 use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
 use crate::load::{LoadMeter, Waits};
+use crate::machine_use::MachineUse;
 use crate::mailbox::{Event, Mailbox, NextTurn};
 use crate::peer::{Arrival, Injector, Network, Switchboard, Urgency};
 use crate::poller::Token;
@@ -83,7 +84,7 @@ struct Fetch {
 }
 
 impl Driver {
-    pub fn new(node: Node, services: Services) -> Self {
+    pub fn new(node: Node, services: Services, machine: Option<MachineUse>) -> Self {
         Self {
             node,
             services,
@@ -94,7 +95,7 @@ impl Driver {
             pulse_at: Moment(0),
             plan: None,
             format: Format::default(),
-            load: LoadMeter::new(clock::now()),
+            load: LoadMeter::new(clock::now(), machine),
             buffers: Buffers::default(),
         }
     }
@@ -168,7 +169,10 @@ impl Driver {
         self.services.mailbox.note_awake();
         self.services.recorder.oversleep.note(woke_at.since(since + length));
         let recorder = &self.services.recorder;
-        let waits = || Waits { of_clients: recorder.usual_client_wait(), of_core: recorder.usual_core_wait() };
+        let waits = || Waits {
+            of_clients: recorder.usual_client_wait(),
+            of_core: if self.node.may_work_in_cycles() { recorder.usual_core_wait() } else { Duration::ZERO },
+        };
         if let Some(load) = self.load.note_sleep(since, clock::now(), waits) {
             self.handle(Input::Load(load));
         }

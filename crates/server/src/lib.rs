@@ -37,6 +37,7 @@ mod limited_port;
 mod listeners;
 mod load;
 mod lost_members;
+mod machine_use;
 mod mailbox;
 mod memory;
 mod peer;

@@ -153,9 +153,10 @@ impl Node {
         if self.context.plan.settings.backup.is_some() {
             crate::archive::date(&mut events, self.time.at(now));
         }
+        let is_in_cycles = self.cycle_ends().is_some();
         let leader = self.leader.as_mut().expect("it has just been polled");
         // A lone client may go on to read at another node, so all hear of its commit at once.
-        let awaited = match leader.is_gathering() || !self.load.cycle.is_zero() {
+        let awaited = match leader.is_gathering() || is_in_cycles {
             true => events.iter().map(awaited_by).fold(MemberSet::default(), MemberSet::union),
             false => MemberSet::ALL,
         };

@@ -208,10 +208,7 @@ impl Node {
             Input::StoreSetAside => drop(self.storage.set_aside.insert(Part::Store)),
             Input::BackupNeeds(entry) => self.storage.backup_needs = entry,
             Input::WallClock(wall) => self.time.follow_wall(now, wall),
-            Input::Load(load) => {
-                self.load = load;
-                self.consensus.set_thrift(self.context.tuning.clocks.entry_interval.max(load.cycle * 2 / 3));
-            }
+            Input::Load(load) => self.load = load,
             Input::HandOver => self.consensus.hand_over(),
             Input::Stop => self.consensus.stop(now),
         }
@@ -345,8 +342,7 @@ impl Node {
     pub fn patience(&self) -> Patience {
         // The leader closes its next entry up to an interval after the last. With less than the usual time to spare, some
         // requests would miss it. So they gather only on a crowded machine.
-        let interval = self.entry_interval().max(self.load.cycle);
-        let submit_by = self.last_entry.1 + interval.saturating_sub(self.context.tuning.clocks.entry_interval) / 2;
+        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
         let (sync_can_wait, log_can_wait) = (!self.consensus.is_sync_awaited(), self.consensus.can_writes_wait());
         let usual = Patience { submit_by, sync_can_wait, log_can_wait, ..Patience::default() };
         if let Some(end) = self.cycle_ends() {

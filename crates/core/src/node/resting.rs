@@ -12,10 +12,17 @@ use tidemark_base::Moment;
 use super::Node;
 
 impl Node {
+    /// Whether [`crate::Load::cycle`] is of any use to it now.
+    pub fn may_work_in_cycles(&self) -> bool {
+        self.leader.is_some() && self.context.has_many_sites()
+    }
+
     /// At the start of a poll. Returns whether the leader is to be left alone in it.
     pub(super) fn goes_on_resting(&mut self, now: Moment) -> bool {
         let is_resting = self.cycle_ends().is_some_and(|end| now < end);
         if !is_resting && let Some(leader) = &self.leader {
+            let cycle = self.cycle_ends().map_or(Duration::ZERO, |_| self.load.cycle);
+            self.consensus.set_thrift(self.context.tuning.clocks.entry_interval.max(cycle * 2 / 3));
             self.cycle_ends = end_of_cycle(now, self.load.cycle, leader.next_beat(now));
         }
         is_resting
