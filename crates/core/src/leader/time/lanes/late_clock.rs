@@ -22,6 +22,9 @@ use crate::leader::time::following::Following;
 use crate::network_time::NetworkTime;
 use crate::site::Frontier;
 
+/// From this many sites on, a look at all the writers in each poll costs more than taking in each packet's mark.
+const REVIEWED_FROM: usize = 10;
+
 pub(in crate::leader) struct LateClock {
     context: Arc<Context>,
     pub phases: Phases,
@@ -136,7 +139,7 @@ impl LateClock {
     pub fn watch(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) {
         self.pace.watch(self.phases, self.phases.keeping_time(time));
         if now >= self.review_at || self.writers.is_in_doubt() {
-            let may_wait = self.context.has_many_sites();
+            let may_wait = self.context.has_many_sites() || self.context.placement().site_count() >= REVIEWED_FROM;
             self.review_at = if may_wait { now + self.context.tuning.timeouts.heartbeat * 4 / 5 } else { now };
             let marks_of = |it| (mark_of(&self.context, frontier, &self.upstream, it), pulse_of(frontier, it));
             self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, marks_of);
