@@ -338,7 +338,9 @@ impl Detours {
         let has_third = self.context.placement().site_count() > 2;
         let sought = || touches.iter().filter(|touch| touch.is_needed && has_third).filter(is_quiet);
         let explores = sought().any(|touch| now.since(touch.answered_at) >= silence);
-        let is_urgent = |site| !self.links[&site].is_troubled(now);
+        // The lost site's own search goes on in haste, and its probes show the way to this one too.
+        let is_missed = |site| !touches.iter().any(|touch| touch.site == site && touch.is_done_without);
+        let is_urgent = |site| !self.links[&site].is_troubled(now) && is_missed(site);
         let mut search = std::mem::take(&mut self.search);
         let working = || {
             let leaders = touches.iter().filter(|touch| !is_quiet(touch)).filter_map(|touch| touch.leader);

@@ -219,6 +219,8 @@ pub(crate) struct Touch {
     pub answered_at: Moment,
     /// How much longer than usual it has said that its next ping may take.
     pub lull: Duration,
+    /// Whether this site goes on as well without it, under `outages = "carry"`.
+    pub is_done_without: bool,
 }
 
 impl Touch {
@@ -423,6 +425,7 @@ impl Contacts {
             heard_at: contact.heard.as_ref().map_or(contact.answered_at, |heard| heard.at.max(contact.answered_at)),
             answered_at: contact.answered_at,
             lull: contact.rhythm.lull,
+            is_done_without: false,
         };
         self.sites.iter().filter(|(_, contact)| contact.is_active(now)).map(touch).collect()
     }
@@ -438,6 +441,11 @@ impl Contacts {
     /// How far the time at `site` may be ahead of this one's, if that differs from what is `logged`.
     pub fn new_time_lead(&self, site: SiteId, logged: Duration) -> Option<Duration> {
         self.sites.get(&site)?.time_lead.in_place_of(logged)
+    }
+
+    /// Whether either of the two sites is the other's eager peer.
+    pub fn is_eager(&self, site: SiteId) -> bool {
+        self.sites.get(&site).is_some_and(|contact| contact.is_eager)
     }
 
     pub fn is_active(&self, now: Moment, site: SiteId) -> bool {

@@ -526,6 +526,7 @@ impl Leader {
     pub fn touches_for_detours(&self, now: Moment) -> Vec<Touch> {
         let (mut touches, filled) = (self.touches(now), Vec::from_iter(self.filled_lines(now)));
         touches.iter_mut().filter(|it| filled.contains(&it.site)).for_each(|it| it.answered_at = it.heard_at);
+        touches.iter_mut().for_each(|it| it.is_done_without = self.does_without(now, it));
         touches
     }
 

@@ -196,7 +196,7 @@ fn beside_a_port_that_is_500_ms_slower_no_booking_waits_for_a_ping_and_its_loss_
 }
 
 impl Ports {
-    fn carrying(count: u16) -> Result<Self, Violation> {
+    pub(super) fn carrying(count: u16) -> Result<Self, Violation> {
         let carry = |mix: &mut Mix| std::sync::Arc::make_mut(&mut mix.plan).settings.outages = OutagePolicy::Carry;
         Self::new(count, carry)?.split_lanes()
     }
@@ -222,7 +222,7 @@ impl Ports {
         Ok(self.send(for_ms, ops)?.into_iter().filter(|sent| !some.contains(&sent.site)).collect())
     }
 
-    fn outages(&self, site: SiteId) -> OutageStatus {
+    pub(super) fn outages(&self, site: SiteId) -> OutageStatus {
         self.cluster.status(node_of(site)).expect("it runs").outages
     }
 }
