@@ -64,9 +64,9 @@ impl Lines {
     }
 
     /// Whether a newcomer may join the line for `key`.
-    pub fn admits(&mut self, now: Moment, key: &Bytes) -> bool {
+    pub fn admits(&mut self, now: Moment, key: &Bytes, is_strained: bool) -> bool {
         let Some((key, line)) = self.lines.get_key_value(key) else { return true };
-        self.limits.entry(key.clone()).or_default().admits(now, line.len())
+        self.limits.entry(key.clone()).or_default().admits(now, line.len(), is_strained)
     }
 
     /// Puts `locker` in the lines for `keys` and no others, and says whether it is through.

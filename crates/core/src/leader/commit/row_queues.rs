@@ -53,11 +53,13 @@ impl RowQueues {
     }
 
     /// False for a request to join a line that is too long, unless its block has a place already.
-    pub fn admits(&mut self, now: Moment, request: &Request) -> bool {
+    pub fn admits(&mut self, now: Moment, request: &Request, is_strained: bool) -> bool {
         let Some(Queueing::Join(locker, keys)) = &request.queueing else { return true };
         let is_blind = |key: &&Bytes| request.uses.as_ref().is_some_and(|uses| uses.blind.contains(key));
         let mut keys = keys.iter().take(ROWS_MAX).filter(|key| !is_blind(key));
-        self.has_place(*locker) || keys.all(|key| self.holders.admits(now, key) && self.approaches.admits(now, key))
+        self.has_place(*locker)
+            || keys
+                .all(|key| self.holders.admits(now, key, is_strained) && self.approaches.admits(now, key, is_strained))
     }
 
     /// Takes note of a request as it arrives.

@@ -201,7 +201,7 @@ impl Scheduler {
 
     fn admits(&mut self, now: Moment, request: &Request) -> bool {
         let (open, queued) = (self.transactions.len(), self.ready_count());
-        if !self.row_queues.admits(now, request) {
+        if !self.row_queues.admits(now, request, self.strain.has_lately_queued(now)) {
             self.admission.shed += 1;
             return false;
         }

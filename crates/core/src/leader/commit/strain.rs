@@ -24,6 +24,7 @@ const SPELL_MAX: Duration = Duration::from_millis(20);
 const ARRIVALS_MIN: u32 = 32;
 /// Writers are told once it has been queueing for this much longer than it has not.
 const LASTING: Duration = Duration::from_millis(150);
+const LATELY: Duration = Duration::from_secs(1);
 /// A write of this many rows is wide. Holders are spared only while a leader writes so many such rows in about a second.
 const WIDE_ROWS: usize = 64;
 const FLOOD_ROWS: usize = 4000;
@@ -89,6 +90,10 @@ impl Gauge {
             true => self.queueing_lately(self.drained_at) + now.since(self.drained_at) >= LASTING,
             false => self.queueing_lately(now) >= LASTING,
         }
+    }
+
+    pub fn has_lately_queued(&self, now: Moment) -> bool {
+        self.is_queueing(now) || !self.queueing.0.is_zero() && now.since(self.queueing.1) < LATELY
     }
 
     fn queueing_lately(&self, now: Moment) -> Duration {
