@@ -19,14 +19,15 @@ def texts(body, count):
 
 
 class Follower:
-    """`tables` has each one's key and one more column. `open_node` gives a connection to any node of the site, with these options."""
+    """`tables` has each one's key and one more column. `open_node` gives a connection to any node of the site, by any function."""
 
     def __init__(self, slot, tables, open_node):
         self.slot, self.tables, self.open_node = slot, tables, open_node
         self.snapshot, self.rows, self.transactions, self.end, self.errors = None, {}, [], 0, collections.Counter()
 
     def open(self):
-        return self.open_node(connection_factory=psycopg2.extras.LogicalReplicationConnection)
+        factory = psycopg2.extras.LogicalReplicationConnection
+        return self.open_node(lambda site, **options: psycopg2.connect(site["dsn"], connection_factory=factory, **options))
 
     def follow(self, is_over):
         while not is_over():

@@ -12,11 +12,11 @@ from defaults import connect, status
 KINDS = "leader,leader,kill,wipe,pause,node_cut,site_cut,site_pause,site_kill,link,thin"
 
 
-def any_node(site, **options):
+def any_node(site, opener=connect):
     while True:
         node = random.choice(site["nodes"])
         with contextlib.suppress(psycopg2.Error):
-            return connect(site, host=node["host"], port=node["port"], connect_timeout=2, **options)
+            return opener(site, host=node["host"], port=node["port"], connect_timeout=2)
         time.sleep(0.1)
 
 

@@ -41,6 +41,7 @@ FORMS = ["finish", "finish", "write_first", "look", "look", "savepoint", "rollba
 PASSING = ("40001", "40003", "55P03", "55T01", "55T02", "53T01", "57014", "57P01", "57P03", "lost")
 NEXT = "SELECT id FROM jobs WHERE port = '{}' AND done_by IS NULL ORDER BY id LIMIT 1"
 SKIP = "" if GIVEN["control"] else " FOR UPDATE SKIP LOCKED"
+forms = {}
 tries, added, hearings, wrong, counts, numbers = [], {}, [], [], collections.Counter(), itertools.count(1)
 
 
@@ -57,7 +58,8 @@ def keep_going(site, step):
                     step(site, connection)
             except psycopg2.Error as error:
                 counts[code := error.pgcode or "lost"] += 1
-                require(code in PASSING, "an error without cause", str(error))
+                is_calm = not (GIVEN["faults"] or GIVEN["ddl"] or forms.get(connection) == "savepoint")
+                require(code in (["55P03"] if is_calm else PASSING), "an error without cause", str(error))
                 time.sleep(0.05)
 
 
@@ -72,6 +74,7 @@ def produce(site, connection):
 def work(site, connection):
     owner, number, form = random.choice([site, site, random.choice(SITES)]), next(numbers), random.choice(FORMS)
     tries.append(it := {"number": number, "owner": owner, "site": site, "form": form, "job": None, "outcome": "failed"})
+    forms[connection] = form
     claim, mark = NEXT.format(owner) + SKIP, f"INSERT INTO marks VALUES ('{owner}', {number}, '{{}}')"
     finish = f"UPDATE jobs SET done_by = {number} WHERE port = '{owner}' AND id = ({{}}) RETURNING id"
     time.sleep(0.02)
@@ -174,7 +177,6 @@ with cluster(FILE, "--memory", "128") as (folder, sites):
     end, steps = time.time() + GIVEN["seconds"], [produce, listen, listen] + [work] * GIVEN["workers"]
     at_once(wrong, nemesis, alter, *[partial(keep_going, site, step) for step in steps for site in SITES])
     at_once(wrong, *[partial(judge, site) for site in SITES]), must(folder, "check")
-require(GIVEN["faults"] or GIVEN["ddl"] or not counts["40001"], "a worker lost with no fault")
 kinds = collections.Counter(it[0] for it in wrong)
 examples = list({it[0]: it for it in wrong}.values())
 verdict(bool(wrong), f"{len(tries)} tries, {dict(sorted(counts.items()))}; {dict(kinds)} {str(examples)[:2500]}")
