@@ -15,7 +15,7 @@ const RENEW_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Those of one transaction.
 pub struct Claims<Repetition> {
-    claimant: u64,
+    pub claimant: u64,
     /// The other site that has them, if the transaction is forwarded.
     site: Option<SiteId>,
     held: Taken,

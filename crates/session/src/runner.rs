@@ -203,9 +203,9 @@ impl<H: Host> Runner<H> {
         }
         match ending {
             Ending::StayOpen if was_sent => self.note_claims(claimant, &conclusion),
-            // The commit has ended them.
+            // The commit has ended them, unless they are those of a rollback that it only follows.
             Ending::Commit if was_sent && !may_be_repeat && matches!(conclusion, Conclusion::Committed(_)) => {
-                self.claims = None
+                self.claims.take_if(|claims| claims.claimant == claimant);
             }
             _ => {}
         }

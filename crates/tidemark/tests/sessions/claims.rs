@@ -68,6 +68,10 @@ fn a_claim_ends_with_its_transaction_its_savepoint_or_its_connection() {
         assert_eq!(other.value(UNCLAIMED), "12345", "{ending}");
         wire.query("ROLLBACK").replies();
     }
+    // The rollback is followed by a commit that keeps the sequence's value.
+    wire.value(&format!("BEGIN; SELECT setval('done_id_seq', 50); {NEXT}"));
+    wire.check("ROLLBACK", "ROLLBACK; idle");
+    assert_eq!(other.value(UNCLAIMED), "12345");
     wire.value(&format!("BEGIN; {NEXT}; SAVEPOINT s; SELECT id FROM jobs WHERE id < 3 FOR UPDATE NOWAIT"));
     wire.check("ROLLBACK TO s", "ROLLBACK; open");
     assert_eq!(other.value(UNCLAIMED), "2345");
