@@ -377,8 +377,8 @@ impl Engine {
             description.looks_up_names = unit.looks_up_names || !routines.is_empty();
             description.assumes_formats = unit.assumes.time_zone || unit.assumes.interval_style;
             let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks || unit.signals;
-            description.is_lookup =
-                unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;
+            let reads_more = !unit.requirements.is_empty() || !routines.is_empty() || unit.reads_feed_or_draw;
+            description.is_lookup = unit.reads_system_tables && !reads_more && !has_effects;
         }
         let (description, frame_slots, bytes) =
             (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(dependencies.all()));
