@@ -23,6 +23,11 @@ pub struct NodeArguments {
     #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
     pub secrets: PathBuf,
 
+    /// Where to listen, if not at this node's address in the cluster file, as in a container or behind NAT. With only an IP
+    /// address, the ports are the file's. A port is the clients', and the other two are 1000 and 2000 above it
+    #[arg(long, value_name = "IP[:PORT]", env = "TIDEMARK_LISTEN")]
+    pub listen: Option<crate::listeners::Listen>,
+
     /// The folder with this node's certificate, from `tidemark deploy`. All three ports then take only TLS
     #[arg(long, value_name = "DIR")]
     pub tls: Option<PathBuf>,

@@ -25,6 +25,8 @@ pub struct Config {
     pub memory: MemoryBudget,
     pub tls: Option<Arc<Certificates>>,
     pub lost_members: LostMembers,
+    /// Where it listens, if it has been told so apart from the cluster file.
+    pub listen: Option<NodeAddresses>,
 }
 
 impl Config {
@@ -65,6 +67,7 @@ impl Config {
             memory,
             tls: tls.transpose()?,
             lost_members: LostMembers::new(&arguments.data_dir, placement, node, &lost_members),
+            listen: arguments.listen.as_ref().map(|it| it.in_place_of(&plan.addresses[&node])),
             plan,
         })
     }
@@ -73,8 +76,15 @@ impl Config {
         self.directory.peer(node).map_or_else(|| self.plan.placement.node_name(node), |peer| peer.name)
     }
 
+    /// Where it listens.
     pub fn own_addresses(&self) -> &NodeAddresses {
-        &self.plan.addresses[&self.node]
+        self.listen.as_ref().unwrap_or(&self.plan.addresses[&self.node])
+    }
+
+    /// Behind NAT one address may stand for many machines, so a node that listens elsewhere takes its own for unshared.
+    fn shares_machine_with(&self, node: NodeId) -> bool {
+        let host_of = |node| self.plan.addresses.get(&node).map(|it| &it.peer.host);
+        node == self.node || self.listen.is_none() && host_of(node) == host_of(self.node)
     }
 
     /// Whether other nodes hold this node's data too.
@@ -83,8 +93,7 @@ impl Config {
     }
 
     pub fn neighbourhood(&self) -> Neighbourhood {
-        let (placement, host) = (&self.plan.placement, &self.own_addresses().peer.host);
-        let is_here = |node| self.plan.addresses.get(&node).is_some_and(|it| &it.peer.host == host);
+        let (placement, is_here) = (&self.plan.placement, |node| self.shares_machine_with(node));
         let sites = self.file.sites.iter().filter_map(|site| Some((placement.site_named(&site.name)?, site.load)));
         let (here, loads): (Vec<_>, _) = sites.filter(|&(site, _)| placement.nodes(site).any(is_here)).unzip();
         Neighbourhood { loads, own: here.iter().position(|&site| site == self.node.site).unwrap_or_default() }
@@ -92,8 +101,7 @@ impl Config {
 
     /// This node's share of the cores. Threads beyond it would only wake each other.
     pub fn client_threads_default(&self) -> usize {
-        let host = &self.own_addresses().peer.host;
-        let nodes_here = self.plan.addresses.values().filter(|addresses| &addresses.peer.host == host).count();
+        let nodes_here = self.plan.addresses.keys().filter(|&&node| self.shares_machine_with(node)).count();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         (cores / nodes_here).clamp(1, 8)
     }
@@ -141,6 +149,7 @@ impl Config {
             memory: MemoryBudget::from_mib(1024),
             tls: None,
             lost_members: LostMembers::default(),
+            listen: None,
         }
     }
 }
