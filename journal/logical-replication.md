@@ -58,3 +58,25 @@ Its connector was read, and version 3.6.3 was run. Beyond what a subscriber need
 
 - **Its transaction's id.** An id that did not rise would mislead the programs that order an outbox by it. So `pg_current_xact_id()` stays refused, and Debezium's one question gets the 0 that a standby gives it.
 - **`pg_current_wal_lsn()`**, from which it starts if it has not made the slot itself. Copies trail the clock, so skipping to there could lose their changes. Such a reading has low bits of its own, and skips nothing.
+
+## Measured
+
+These are from the 14 ports of `dense` on three cores of a busy machine, with a release build without LTO. CNSHA had three nodes and the others one. It holds about 60 feeds of the six tables.
+The backlog had 84,900 changes in 57,351 transactions, and a reader that only counted took it over loopback.
+
+| | changes a second | the node's CPU for each |
+| --- | --- | --- |
+| One page of a feed at a time | 105,000 to 127,000 | 6.0 to 7.5 µs |
+| With up to 32 KiB of pages from one search (`reads_ahead`) | 167,000 to 183,000 | 3.3 to 3.8 µs |
+
+CNSHA gets 0.6 changes for each of the network's transactions, so **15,000 a second at the peak of 25,000**. That is an extrapolation from 800 and 2,000 a second.
+At those rates a page has one or two changes, and each page cost a new RocksDB iterator. Peak's pages are fuller. What is left is flat: no function had over 7% even before.
+
+**A consumer with nothing to receive costs 5 to 7% of a core.** Each survey searches every strand of every feed, twice, although most are empty. Nothing in a view says which feeds have changed,
+and keeping that would cost every booking something. So a survey gets a tenth of the time at most, and a site with hundreds of feeds has a longer lag instead.
+
+`workloads/freight/subscriber.py` ran a PostgreSQL 15 subscriber at 800 a second, in the dev profile. It made its first copy under load, lost the leader and then its own node, and was away for five times `feed_keep`.
+Its lag had a median of 0.2 s, and all six tables ended equal.
+
+A throwaway consumer also checked each change against its own copy, and that each transaction summed to zero, while three sites wrote groups' rows, large updates and `TRUNCATE`s through kills and partitions.
+It hung up at random, 90 times in two runs, with one lane and with two, and went on from within a tick 39 times. After 69,000 transactions and 900,000 changes it equalled its source.

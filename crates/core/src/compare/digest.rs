@@ -102,6 +102,7 @@ fn answer(store: &dyn Store, question: &Question) -> Result<Answer, DiskError> {
 fn answer_about_feed(view: &View, question: &Question, range: FeedRange) -> Result<Answer, DiskError> {
     let (placement, fragment) = (view.context.placement(), question.fragment());
     let request = FeedRequest {
+        reads_ahead: false,
         placement,
         writers: placement.authors(fragment.owner),
         unstored: &UnstoredChanges::new(placement, fragment, Vec::new()),

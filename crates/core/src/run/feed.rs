@@ -55,7 +55,11 @@ impl Run<'_> {
             return Ok(Changes::Found(Page { rows: Vec::new(), is_full: false }));
         }
         let changes = self.ask_feed(&feed, |store, all, charge| {
-            read_feed(store, &FeedRequest { after_seq, after_position: Some(position), limit, ..all }, charge)
+            read_feed(
+                store,
+                &FeedRequest { after_seq, after_position: Some(position), limit, reads_ahead: true, ..all },
+                charge,
+            )
         })?;
         if let Changes::Found(Page { rows, .. }) = &changes {
             self.newest_seen = rows.last().map_or(self.newest_seen, |last| self.newest_seen.max(last.position));
@@ -137,6 +141,7 @@ impl Run<'_> {
             after_position: None,
             limit: usize::MAX,
             bytes_max: self.rows.tuning.sizes.page_bytes,
+            reads_ahead: false,
         };
         // A page of the feed is found by a seek, and is decoded as well as copied.
         let answer = ask(store, all, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));

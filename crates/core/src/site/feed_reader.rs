@@ -36,6 +36,8 @@ pub(crate) struct FeedRequest<'a> {
     pub limit: usize,
     /// The answer ends with the change that brings it to this size.
     pub bytes_max: usize,
+    /// Whether to fetch several small pages at a time. Finding a page costs far more than reading it, so that pays in a long read.
+    pub reads_ahead: bool,
 }
 
 /// The changes to one fragment that the leader has proposed, and does not know to be in the store.
@@ -246,7 +248,7 @@ impl<'a> Reader<'a> {
         let stored_end = first_unstored.map_or(all.end, |first| feed::page_key(cursor.strand, first));
         // A page is stored under the end that it reaches, so those from this key on have a change after the target.
         let split = Bytes::from([&feed::page_key(cursor.strand, target)[..], &[0]].concat()).min(stored_end.clone());
-        (cursor.count_before, cursor.page) = match self.first_page(&split, &stored_end, Direction::Forward)? {
+        (cursor.count_before, cursor.page) = match self.next_pages(&split, &stored_end)? {
             Some(Page { count_before, reserved: Some(end), .. }) => {
                 let skipped =
                     if target.position == end.position { target.count.saturating_sub(count_before) } else { 0 };
@@ -254,7 +256,7 @@ impl<'a> Reader<'a> {
             }
             Some(page) => (page.count_before, Cow::Owned(page.changes)),
             None => {
-                let last = self.first_page(&all.start, &split, Direction::Backward)?;
+                let last = self.last_page(&all.start, &split)?;
                 let stored = last.map_or(cursor.gone.count, |page| page.count_after());
                 (stored, Cow::Borrowed(cursor.unstored))
             }
@@ -278,13 +280,39 @@ impl<'a> Reader<'a> {
         Ok(page)
     }
 
-    fn first_page(&mut self, start: &[u8], end: &[u8], direction: Direction) -> Result<Option<Page<Write>>, Failure> {
+    /// The first page between these keys, joined to some that follow on from it.
+    fn next_pages(&mut self, start: &[u8], end: &[u8]) -> Result<Option<Page<Write>>, Failure> {
+        let pages_max = if self.request.reads_ahead { self.request.limit } else { 1 };
+        let (mut values, mut bytes) = (Vec::new(), 0);
+        let mut take = |_: &[u8], value: Bytes| {
+            bytes += value.len();
+            values.push(value);
+            if values.len() < pages_max && bytes < feed::PAGE_BYTES_MAX {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        };
+        self.store.records(start, end, Direction::Forward, &mut take).map_err(Failure::Disk)?;
+        (self.charge)(bytes).map_err(Failure::Stopped)?;
+        let mut pages = values.iter().map(|value| decode::<Page<Write>>(value).map_err(Failure::Disk));
+        let Some(mut joined) = pages.next().transpose()? else { return Ok(None) };
+        while let Some(next) = pages.next().transpose()?
+            && joined.reserved.or(next.reserved).is_none()
+            && next.count_before == joined.count_after()
+        {
+            joined.changes.extend(next.changes);
+        }
+        Ok(Some(joined))
+    }
+
+    fn last_page(&mut self, start: &[u8], end: &[u8]) -> Result<Option<Page<Write>>, Failure> {
         let mut found = None;
         let mut take = |_: &[u8], value| {
             found = Some(value);
             ControlFlow::Break(())
         };
-        self.store.records(start, end, direction, &mut take).map_err(Failure::Disk)?;
+        self.store.records(start, end, Direction::Backward, &mut take).map_err(Failure::Disk)?;
         (self.charge)(found.as_ref().map_or(0, Bytes::len)).map_err(Failure::Stopped)?;
         found.map(|value| decode(&value)).transpose().map_err(Failure::Disk)
     }

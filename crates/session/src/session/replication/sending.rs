@@ -24,6 +24,8 @@ const COPY_BOTH: u8 = b'W';
 const BEAT: Duration = Duration::from_secs(1);
 /// The least time from one stretch to the next. It bounds what a consumer that keeps up costs its site.
 const STRETCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A survey looks at every feed, and gets only one part in so many of the time.
+const SURVEY_SHARE: u32 = 10;
 /// A consumer that is silent for this long is asked to answer, and after the second is taken for gone.
 const ASK_AFTER: Duration = Duration::from_secs(10);
 const SILENCE_MAX: Duration = Duration::from_secs(60);
@@ -56,6 +58,9 @@ struct Work {
 
 impl<H: Host> Session<H> {
     pub(super) async fn start_replication(&mut self, start: Start) -> Result<(), Failure> {
+        if self.settings.text_style.has_iso_intervals {
+            return Err(SqlError::unsupported("replication under this IntervalStyle", "Use postgres.").into());
+        }
         let (mut stream, work) = self.take_slot(start).await?;
         reply::copy_response(&mut self.replies.output, COPY_BOTH, false, 0);
         let mut ended = self.send_changes(&mut stream, work).await;
@@ -114,20 +119,21 @@ impl<H: Host> Session<H> {
 
     /// Returns when the consumer has sent CopyDone.
     async fn send_changes(&mut self, stream: &mut Stream, mut work: Box<Work>) -> Result<(), Failure> {
-        let mut surveyed_at = None;
+        let mut next_survey = None;
         loop {
             let is_survey = work.need == Need::Stretch;
-            let due = surveyed_at.filter(|_| is_survey).map(|at| at + STRETCH_INTERVAL);
-            if self.attend(stream, due).await? {
+            if self.attend(stream, next_survey.filter(|_| is_survey)).await? {
                 return Ok(());
             }
-            if is_survey {
-                surveyed_at = Some(self.host().now());
-            }
+            let began = self.host().now();
             let (now, zone) = (self.host().wall_clock().0, self.settings.text_style.zone.clone());
             let outcome;
             (outcome, work) =
                 self.in_background(move |reader| (zone.apply(|| work.advance(reader, now)), work)).await?;
+            if is_survey {
+                next_survey =
+                    Some(began + (SURVEY_SHARE * self.host().now().since(began)).clamp(STRETCH_INTERVAL, BEAT));
+            }
             // What is whole is sent even if the next change cannot be.
             self.replies.output.append(&mut work.output);
             stream.note_sent(work.decoder.sent());

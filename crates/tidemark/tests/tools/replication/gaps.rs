@@ -1,10 +1,10 @@
 //! Each way in which a consumer could miss something gives it `55T04`.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use super::*;
 
-const TWO_SITES: &str =
+const COPIED_AT_A: &str =
     "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 4, C = 4 }\nB = { C = 4 }\n[copies.notes]\nB = ['A']\n";
 const PUBLISHED_NOTES: &str = "CREATE TABLE notes (owner text, id integer, body text, PRIMARY KEY (owner, id)); \
     CREATE PUBLICATION p FOR TABLE notes";
@@ -77,9 +77,9 @@ fn the_last_changes_of_a_table_that_is_gone_are_held_like_any_others() {
 
 #[test]
 fn a_copy_comes_or_goes() {
-    let (cluster, _) = start(TWO_SITES, PUBLISHED_NOTES);
+    let (cluster, _) = start(COPIED_AT_A, PUBLISHED_NOTES);
     let apply = |copies: &str| {
-        cluster.write("new.toml", &TWO_SITES.replace("B = ['A']", copies));
+        cluster.write("new.toml", &COPIED_AT_A.replace("B = ['A']", copies));
         cluster.run("apply new.toml");
     };
     // An owner that has had no rows yet takes nothing from the consumer.
@@ -98,8 +98,70 @@ fn a_copy_comes_or_goes() {
 }
 
 #[test]
+fn the_stream_waits_for_a_port_that_is_cut_off_and_ends_if_its_copy_is_reseeded() {
+    let (cluster, _) = start(&format!("{COPIED_AT_A}[settings]\norder = ['B', 'A', 'C']"), PUBLISHED_NOTES);
+    let command = std::fs::read_to_string(format!("/proc/{}/cmdline", cluster.node("B-1")["pid"])).unwrap();
+    let words = Vec::from_iter(command.split_terminator('\0').chain(["--stream-kept-mib", "1"]));
+    cluster.run("fault kill B-1");
+    let mut restarted = Command::new(words[0]).args(&words[1..]).stderr(Stdio::null()).spawn().unwrap();
+    cluster.save_note("B", 0);
+    let mut consumer = follow(&cluster, "p", 0);
+    consumer.expect(&["I notes(B,0,)"]);
+
+    cluster.run("fault partition A B,C");
+    cluster.save_note("B", 1);
+    // Past the time for which a site keeps every version.
+    eventually(|| feeds(&cluster), |it| it["slots"][0]["lag_ms"].as_u64() > Some(8000));
+    cluster.save_note("A", 2);
+    cluster.run("fault heal");
+    consumer.expect(&["I notes(B,1,)", "I notes(A,2,)"]);
+
+    cluster.run("fault partition A B,C");
+    for id in 10..30 {
+        cluster.await_rows(
+            "B",
+            &format!("INSERT INTO notes VALUES ('B', {id}, repeat('x', 200000)) ON CONFLICT DO NOTHING"),
+            "",
+        );
+    }
+    // The stream's newest part is spared, so it must go on.
+    let write_on = || cluster.await_rows("B", "UPDATE notes SET body = '' WHERE owner = 'B' AND id = 0", "");
+    eventually(|| (write_on(), cluster.node_status("B-1")["stream_bytes"].as_u64().unwrap()), |it| it.1 < 2 << 20);
+    cluster.run("fault heal");
+    assert!(consumer.next().unwrap_err().ends_with("changes to B's rows of table notes are no longer kept"));
+    restarted.kill().and_then(|()| restarted.wait()).unwrap();
+}
+
+#[test]
+fn a_cluster_is_restored_from_its_continuous_backup() {
+    let bucket = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", bucket.path().display());
+    let (old, mut wire) = start(&format!("{ONE_SITE}[backup]\nto = '{url}'"), SCHEMA);
+    run(&mut wire, &["INSERT INTO t VALUES (1, 'a')"]);
+    let until = format!("restore {url} --until {}", wire.value("SHOW tidemark.position"));
+    eventually(|| old.command(&format!("{until} --check")).output().unwrap(), |it| it.status.success());
+    let new = Cluster::new(ONE_SITE, "");
+    new.run(&format!("{until} --no-start"));
+    new.run(&format!("up --detach --memory 32 --timeout 120 --stop-with {}", std::process::id()));
+    new.await_rows("A", "SELECT v FROM t", "a");
+    check_ended(&new, 0, "the cluster has been restored from a backup");
+    run(&mut connect(&new.dsn("A")), &["DROP_REPLICATION_SLOT s", "CREATE_REPLICATION_SLOT s LOGICAL pgoutput"]);
+    new.await_rows("A", "UPDATE t SET v = 'b'", "");
+    follow(&new, "p", 0).expect(&["U t(1,b)"]);
+}
+
+#[test]
+fn a_port_hands_its_rows_over() {
+    let (cluster, _) = start(COPIED_AT_A, PUBLISHED_NOTES);
+    cluster.save_note("B", 1);
+    cluster.run("retire B --heir C --yes");
+    cluster.await_rows("C", "INSERT INTO notes VALUES ('B', 2, '') ON CONFLICT DO NOTHING", "");
+    follow(&cluster, "p", 0).expect(&["I notes(B,1,)", "I notes(B,2,)"]);
+}
+
+#[test]
 fn a_port_is_lost() {
-    let (cluster, _) = start(TWO_SITES, PUBLISHED_NOTES);
+    let (cluster, _) = start(COPIED_AT_A, PUBLISHED_NOTES);
     cluster.save_note("B", 1);
     let mut consumer = follow(&cluster, "p", 0);
     consumer.expect(&["I notes(B,1,)"]);
