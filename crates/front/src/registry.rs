@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -81,6 +82,8 @@ pub struct Signals {
     /// When it was asked to close.
     closing: OnceLock<Instant>,
     changed: Notify,
+    /// Its task, for `closing`. Every wait for a client's next message asks, and a `Notify` would be joined and left each time.
+    task: Mutex<Option<Waker>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -135,9 +138,18 @@ impl Registry {
         let mut ids = std::iter::repeat_with(|| activity::process_id(self.member, rand::random()));
         let process_id = ids.find(|id| !connections.contains_key(id)).expect("the ids never end");
         let key = u64::from(process_id) << 32 | u64::from(rand::random::<u32>());
-        let (cancelled, revocation, closing, changed) = Default::default();
-        let signals =
-            Arc::new(Signals { key, caller, ticket: NO_TICKET.into(), role, cancelled, revocation, closing, changed });
+        let (cancelled, revocation, closing, changed, task) = Default::default();
+        let signals = Arc::new(Signals {
+            key,
+            caller,
+            ticket: NO_TICKET.into(),
+            role,
+            cancelled,
+            revocation,
+            closing,
+            changed,
+            task,
+        });
         connections.insert(process_id, signals.clone());
         Ok(Registration { key, signals, registry: self.clone() })
     }
@@ -266,10 +278,15 @@ impl Signals {
         self.cancelled.swap(false, Ordering::Relaxed)
     }
 
-    pub async fn closing(&self) {
-        while self.closing.get().is_none() {
-            self.changed.notified().await;
-        }
+    /// Only the connection's own task may wait for this.
+    pub fn closing(&self) -> impl Future<Output = ()> {
+        std::future::poll_fn(|context| {
+            let mut task = self.task.lock();
+            if !task.as_ref().is_some_and(|task| task.will_wake(context.waker())) {
+                *task = Some(context.waker().clone());
+            }
+            if self.closing.get().is_some() { Poll::Ready(()) } else { Poll::Pending }
+        })
     }
 
     pub fn has_been_closing_for(&self, span: Duration) -> bool {
@@ -289,6 +306,7 @@ impl Signals {
     fn close(&self) {
         self.closing.get_or_init(Instant::now);
         self.changed.notify_one();
+        self.task.lock().iter().for_each(Waker::wake_by_ref);
     }
 }
 

@@ -407,9 +407,11 @@ impl WriteSet {
         }
         let revocable = self.revocable.get_or_insert_default();
         revocable.step = step;
-        revocable.logged.clear();
+        if !revocable.logged.is_empty() {
+            revocable.logged.clear();
+        }
         revocable.scratch.begin_step(step);
-        if step.is_none() {
+        if step.is_none() && !(revocable.undo_log.is_empty() && revocable.shelved_log.is_empty()) {
             revocable.undo_log.clear();
             revocable.shelved_log.clear();
             revocable.undo_bytes = 0;

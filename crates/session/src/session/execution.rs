@@ -20,7 +20,7 @@ use crate::transaction::{Cause, Conclusion, Ending, Results, Transaction};
 use crate::{Cancelled, Host, Metric, Ran, errors};
 
 /// Calls that have begun to run, and have not been answered.
-pub(super) struct UnderWay {
+struct UnderWay {
     progress: Result<Conclusion, Box<Unfinished>>,
     /// A block that has yet to begin. The `progress` is then what becomes of it if it may not.
     at_door: Option<Box<Transaction>>,
@@ -34,11 +34,12 @@ impl<H: Host> Session<H> {
     /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].
     pub(super) async fn execute_calls(&mut self, ending: Ending) -> Result<()> {
         let Some(under_way) = self.begin_calls(ending) else { return Ok(()) };
-        self.finish_calls(under_way).await
+        // Otherwise each future that leads here would be kilobytes long, and be copied for each statement.
+        Box::pin(self.finish_calls(under_way)).await
     }
 
     /// Gives nothing if there is nothing left to do.
-    pub(super) fn begin_calls(&mut self, ending: Ending) -> Option<Box<UnderWay>> {
+    fn begin_calls(&mut self, ending: Ending) -> Option<Box<UnderWay>> {
         let is_due = |transaction: &mut Box<Transaction>| transaction.has_unanswered() || ending == Ending::Commit;
         let mut transaction = self.block.transaction.take_if(is_due)?;
         if self.block.savepoints.are_used() {
@@ -99,7 +100,7 @@ impl<H: Host> Session<H> {
         self.release_undone_locks();
     }
 
-    pub(super) async fn finish_calls(&mut self, under_way: Box<UnderWay>) -> Result<()> {
+    async fn finish_calls(&mut self, under_way: Box<UnderWay>) -> Result<()> {
         let UnderWay { mut progress, at_door, ending, mut limit, is_replayed, awaits_standby } = *under_way;
         let arrived = limit.began;
         if let Some(transaction) = at_door {

@@ -508,10 +508,7 @@ impl<H: Host> Session<H> {
     /// At a Sync or the end of a query string, a transaction commits unless it began with BEGIN.
     async fn answer_or_commit(&mut self) -> Result<()> {
         match self.block.has_begun() {
-            true => match self.begin_calls(Ending::StayOpen) {
-                Some(under_way) => Box::pin(self.finish_calls(under_way)).await,
-                None => Ok(()),
-            },
+            true => self.execute_calls(Ending::StayOpen).await,
             // Its client would take the next transaction for safe to repeat.
             false if self.settings.has_local_request_id() => Err(errors::stray_request_id()),
             false => self.end_transaction(Ending::Commit).await,
@@ -533,7 +530,7 @@ impl<H: Host> Session<H> {
         }
         self.execute_calls(ending).await?;
         if ending == Ending::Rollback {
-            self.runner.discard_validations(self.settings.statement_timeout).await;
+            Box::pin(self.runner.discard_validations(self.settings.statement_timeout)).await;
         }
         if ending == Ending::Commit && !self.block.savepoints.may_have_undone_setval {
             self.runner.last_values.set = SetCounters::default();

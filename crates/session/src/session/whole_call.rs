@@ -20,7 +20,6 @@ use crate::protocol::reply::{self, Formats};
 use crate::protocol::{Frame, tag};
 use crate::replies::Style;
 use crate::statements::{Kind, Prepared, TypesState};
-use crate::transaction::Ending;
 
 /// For the unnamed portal, and with no limit on the rows.
 const DESCRIBE: (u8, &[u8]) = (tag::DESCRIBE, b"P\0");
@@ -145,13 +144,8 @@ impl<H: Host> Session<H> {
         }
         self.runner.host.skip(&[SYNC]);
         *is_synced = true;
-        if !self.block.has_begun() {
-            self.require_whole_pipeline()?;
-            self.answer_or_commit().await?;
-        } else if let Some(under_way) = self.begin_calls(Ending::StayOpen) {
-            Box::pin(self.finish_calls(under_way)).await?;
-        }
-        Ok(())
+        self.require_whole_pipeline()?;
+        Ok(self.answer_or_commit().await?)
     }
 }
 

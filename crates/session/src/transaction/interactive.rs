@@ -88,7 +88,7 @@ impl Interactive {
             deferred_rows: Vec::new(),
             unqueued_rows: Vec::new(),
             has_had_rows: false,
-            reads: Vec::new(),
+            reads: Vec::with_capacity(1 + super::USUAL_CALLS),
         }
     }
 

@@ -117,7 +117,8 @@ impl Zone {
                 IN_FORCE.set(std::mem::take(&mut self.0));
             }
         }
-        let _earlier = Restore(IN_FORCE.replace(self.clone()));
+        let is_in_force = self.0.is_none() && IN_FORCE.with_borrow(|zone| zone.0.is_none());
+        let _earlier = (!is_in_force).then(|| Restore(IN_FORCE.replace(self.clone())));
         work()
     }
 
