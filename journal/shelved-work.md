@@ -5,7 +5,7 @@ only its bug fixes are in the product. Its own commits are gone, so the ids that
 
 | left out | its page in that commit's `journal/` |
 | --- | --- |
-| Streamed cursors and answers | `streaming.md` |
+| Streamed answers of plain queries and `COPY TO` | `streaming.md`. [Cursors and portals are here](streaming.md). |
 | Windows for bulk writes | [It is here](long-scans.md). |
 | Chains of runs on hot rows | `running-ahead.md` |
 | Shedding of blocks that pile up | `blocks-under-overload.md` |

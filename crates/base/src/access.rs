@@ -296,10 +296,28 @@ pub trait Access: ClusterView {
         None
     }
 
+    /// Keeps this run's position, for another run that is to give the rest of an answer. It gives nothing unless that run would see
+    /// what this one does, and all that the site holds of `fragments` is complete there.
+    fn fix_position(&mut self, _fragments: &[Fragment]) -> Option<FixedPosition> {
+        None
+    }
+
+    /// The run is about to wait for its client, so it must keep nobody waiting for memory.
+    fn pause(&mut self) {}
+
     /// The real time since some moment, where there is a clock. It serves only to explain.
     fn elapsed(&self) -> Duration {
         Duration::ZERO
     }
+}
+
+/// See [`Access::fix_position`].
+#[derive(Clone, Debug)]
+pub struct FixedPosition {
+    pub at: Position,
+    pub plan: std::sync::Arc<crate::Plan>,
+    /// The versions are kept for as long as this is.
+    pub pin: std::sync::Arc<dyn std::any::Any + Send + Sync>,
 }
 
 /// Room on a disk for what a statement cannot keep in memory. It is given back when this is dropped. An error is its cause, in words.

@@ -34,7 +34,7 @@ mod time;
 mod waited_read;
 
 pub use access::{
-    Access, CatalogUses, Change, Changes, Direction, Executor, Fate, FunctionUses, Operation, Page, RequestRecord, Row,
+    Access, CatalogUses, Change, Changes, Direction, Executor, Fate, FixedPosition, FunctionUses, Operation, Page, RequestRecord, Row,
     SchemaBarrier, Spill, Stop, Trace, Verdict,
 };
 pub use address::{Address, NodeAddresses};

@@ -470,6 +470,14 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.spill())
     }
 
+    fn fix_position(&mut self, fragments: &[Fragment]) -> Option<tidemark_base::FixedPosition> {
+        in_storage(|| self.inner.fix_position(fragments))
+    }
+
+    fn pause(&mut self) {
+        in_storage(|| self.inner.pause());
+    }
+
     fn elapsed(&self) -> Duration {
         static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
         if self.stopwatch.is_some() { FIRST.elapsed() } else { Duration::ZERO }

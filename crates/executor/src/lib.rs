@@ -16,6 +16,7 @@ mod program;
 mod quota;
 mod recent;
 mod referral;
+mod remainder;
 mod request_id;
 mod rights;
 mod run;
@@ -30,9 +31,10 @@ pub use guard::{Guard, Notes, Read, culprit};
 pub use panics::{Layer, catch_panic, current_layer};
 pub use program::{
     Answer, Call, CopyData, Digest, End, Input, Nesting, Program, Report, Statement, error_digest, footprint,
-    sent_digest,
+    partial_digest, sent_digest,
 };
 pub use referral::{Referral, Referring};
+pub use remainder::Remainder;
 pub use request_id::{DroppedCalls, EarlyAnswers, RequestId};
 pub use rights::{Identity, grantee_of, rights_of};
 pub use run::Run;

@@ -17,13 +17,13 @@ use tidemark_sql::claims::{Taken, Upkeep};
 use tidemark_sql::counters::Shown;
 use tidemark_sql::temporary::Room;
 use tidemark_sql::{
-    Column, CopyOptions, CountersSeen, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
+    Column, CopyOptions, CountersSeen, Cut, Tally, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
     Shortfall, Spool, Supply, Tag, Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
-use crate::{Columns, Identity, RequestId, recent};
+use crate::{Columns, Identity, Remainder, RequestId, recent};
 
 /// A program with more calls than this is sent with each statement only once.
 const UNSHARED_CALLS_MAX: usize = 256;
@@ -117,6 +117,12 @@ pub struct Call {
     /// Set if it only read the catalog, as did all before it, and its transaction has since moved to a newer schema. It runs no more.
     #[n(22)]
     pub is_outdated: Option<()>,
+    /// Set if its answer is computed in portions: how many of its rows have been, or `u64::MAX` once its end has. From format 12 on.
+    #[n(24)]
+    pub rows_seen: Option<u64>,
+    /// Whether its session can go on with a [`Remainder`].
+    #[cbor(skip)]
+    pub may_be_cut: bool,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -349,6 +355,11 @@ pub struct Answer {
     /// If it is set, it has all the rows. See [`crate::Run::may_spool`].
     #[cbor(skip)]
     pub spool: Option<Arc<Spool>>,
+    /// Set if it has only the first rows, or only stands for them.
+    #[cbor(skip)]
+    pub cut: Option<Box<Cut>>,
+    #[cbor(skip)]
+    pub remainder: Option<Box<Remainder>>,
     /// Whether its statement can write or draw from a sequence, whatever it did.
     #[cbor(skip)]
     pub can_write: bool,
@@ -532,6 +543,8 @@ impl Call {
             shown: None,
             taken: None,
             is_outdated: None,
+            rows_seen: None,
+            may_be_cut: false,
             nesting: None,
             supply: None,
             statement_of: None,
@@ -608,13 +621,16 @@ impl Answer {
             + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
     }
 
-    /// What it would take in a request id's record. Rows that are on disk are never encoded, so those count as more than any limit.
+    /// What it would take in a request id's record. Rows that are on disk or yet to come are never encoded, so those count as more than any limit.
     pub fn bytes_to_record(&self) -> usize {
-        self.footprint() + if self.spool.is_some() { crate::executor::ANSWER_BYTES_MAX + 1 } else { 0 }
+        self.footprint() + if self.spool.is_some() || self.cut.is_some() { crate::executor::ANSWER_BYTES_MAX + 1 } else { 0 }
     }
 
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
     pub fn digest(&self) -> Digest {
+        if let Some(cut) = &self.cut {
+            return partial_digest(self.columns.as_deref().unwrap_or_default(), &cut.tally);
+        }
         let last_values = self.last_values.as_ref().and_then(|values| values.lasting());
         // Their origins are left out. A table that the transaction makes has another OID if anything else has taken one meanwhile.
         let columns =
@@ -625,6 +641,11 @@ impl Answer {
         let shown = large.map_or(shown, |large| digest(&(shown, large)));
         self.changed_rows.as_ref().map_or(shown, |changed| digest(&(shown, changed)))
     }
+}
+
+/// What stands for as much of an answer as has been computed.
+pub fn partial_digest(columns: &[Column], tally: &Tally) -> Digest {
+    digest(&("part", Vec::from_iter(columns.iter().map(|it| (&it.name, it.of, it.modifier))), tally.digest()))
 }
 
 /// What stands for the answer of a call that failed, if its transaction goes on from a savepoint.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_base::{Access, Format, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{
-    Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Rights, Severity, Shortfall, Tag, notifications,
+    Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Portion, Rights, Severity, Shortfall, Tag, notifications,
     take_changed_rows, take_counter_conflict,
 };
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sqlstate, wire};
@@ -12,7 +12,7 @@ use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sq
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, Columns, End, Input, Program, Report, Statement, error_digest, rights};
 use crate::panics::catch_panic;
-use crate::{CopyReader, errors};
+use crate::{CopyReader, Remainder, errors};
 
 /// Compiling cannot be interrupted, so it is paid for beforehand: a unit for this many bytes of a call.
 const BYTES_PER_UNIT: usize = 4;
@@ -102,7 +102,7 @@ impl Run<'_> {
                 Next::End(report) => return Ok(*report),
             }
         }
-        let Tally { answers, mut shortfalls, asides, .. } = tally;
+        let Tally { mut answers, mut shortfalls, asides, .. } = tally;
         if shortfalls.is_empty() && !program.commit {
             shortfalls = asides;
         }
@@ -110,8 +110,18 @@ impl Run<'_> {
             access.undo_from(from);
             return Ok(Report::new(Vec::new(), End::NeedsValues(shortfalls)));
         }
+        if let Some(answer) = answers.last_mut().filter(|answer| answer.cut.is_some()) {
+            answer.remainder = Remainder::of(answer, program, self.rights, access);
+        }
         let needs_leader = self.finish(program, from, written.has_rows, access)?;
         Ok(Report { large_writes: written.large, needs_leader, ..Report::new(answers, End::Done) })
+    }
+
+    /// Runs one call that draws nothing, without its program.
+    pub(crate) fn lone_call(self, (index, call): (usize, &Call), caller: Caller, context: &mut Context, access: &mut dyn Access) -> Result<Answer, Error> {
+        let (mut tally, mut guard) = (Tally::new(&Program::empty()), Guard::new(access, call, self.rights, self.has_stopwatch));
+        as_call(call, || self.call(call, index, caller, &mut tally, context, &mut guard))?;
+        Ok(tally.answers.pop().expect("a call that succeeds has an answer"))
     }
 
     /// After its last call. Returns [`Report::needs_leader`].
@@ -238,6 +248,11 @@ impl Run<'_> {
         // An answer that has been seen is only compared. One under a request id may have to be kept.
         let may_spool = call.seen.is_some() || self.may_spool && program.request_id.is_none();
         Caller {
+            portion: match call.rows_seen {
+                Some(count) => Portion::Seen(count),
+                None if call.may_be_cut && call.seen.is_none() && self.is_on_snapshot => Portion::Start,
+                None => Portion::Whole,
+            },
             grantee,
             guesses: Some(guesses),
             may_spool,
@@ -306,7 +321,7 @@ impl Run<'_> {
             return Err(errors::parameter_types_changed().into());
         }
         let caller = Caller { plan, ..caller };
-        let tidemark_sql::Answer { description, rows, spool, tag, notices, won, unvalidated, shown } =
+        let tidemark_sql::Answer { description, rows, spool, cut, tag, notices, won, unvalidated, shown } =
             self.execute(call, caller, context, access)?;
         let last_values = draws.are_used().then(|| draws.end_statement(access)).flatten().map(Box::new);
         if let Some(clock) = context.clock_reached {
@@ -329,6 +344,8 @@ impl Run<'_> {
         answers.push(Answer {
             rows,
             spool,
+            cut,
+            remainder: None,
             tag,
             notices,
             last_values,
@@ -430,7 +447,7 @@ fn asks_for_another_lock(call: &Call, index: usize, shortfalls: &[(usize, Shortf
     call.seen.is_some() && matches!(shortfalls, [(at, it)] if *at == index && !it.lacks_values())
 }
 
-fn context_of(program: &Program, index: usize, access: &mut dyn Access) -> Context {
+pub(crate) fn context_of(program: &Program, index: usize, access: &mut dyn Access) -> Context {
     let call = &program.calls[index];
     // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
     let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
@@ -470,6 +487,7 @@ fn empty_answer() -> tidemark_sql::Answer {
         description,
         rows,
         spool: None,
+        cut: None,
         tag: Tag::CreateIndex,
         notices,
         won: None,

@@ -11,7 +11,7 @@ use tidemark_base::{Moment, Plan, Workload};
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View, Wait};
 use tidemark_executor::Call;
 use tidemark_session::{
-    Cancelled, Host, Interruption, Location, Login, Metric, Ran, Session, StatementShape, Submission,
+    Cancelled, Coroutine, Host, Interruption, Location, Login, Metric, Ran, Session, StatementShape, Submission,
 };
 use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
@@ -325,6 +325,13 @@ impl Host for Connection {
             () = sleep(time_max) => Err(Interruption::TimedOut),
             Cancelled = self.stopped() => Err(Interruption::Cancelled),
         }
+    }
+
+    fn start_coroutine<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&dyn Fn(T) -> bool) + Send + 'static,
+    ) -> Option<Coroutine<T>> {
+        self.front.coroutines.start(self.front.threads.first(), work)
     }
 
     fn admits(&mut self, now: Moment, is_under_way: bool) -> bool {

@@ -12,6 +12,7 @@ mod backend;
 mod claim_expiry;
 mod config;
 mod connection;
+mod coroutine;
 mod counter_teller;
 mod door;
 mod herald;

@@ -1,5 +1,5 @@
-//! The cursors of DECLARE. A cursor's query is one more call of its transaction, whose whole answer is kept, so FETCH and MOVE
-//! only step through memory. The answer must hold at COMMIT like any other.
+//! The cursors of DECLARE. A cursor's query is one more call of its transaction, whose answer is kept, so FETCH and MOVE only
+//! step through that. A long one has a [stream](crate::stream) for as long as it only moves forward. The answer must hold at COMMIT like any other.
 //!
 //! PostgreSQL computes each row when it is fetched. So a motion is refused after a [`Change`] that such a row could have shown.
 //! So is one of a `FOR UPDATE` cursor once a row that it has yet to reach has been changed, which the answer to that write tells.
@@ -138,6 +138,12 @@ impl Cursors {
         self.closed.extend(std::mem::take(&mut self.by_name).into_iter().filter(|_| is_provisional));
     }
 
+    /// Whether this is the answer of one that is to outlast its transaction.
+    pub fn is_held(&self, answer: &Cursor) -> bool {
+        let mut all = self.by_name.values().chain(self.closed.iter().map(|(_, cursor)| cursor));
+        all.any(|cursor| cursor.holds && Arc::ptr_eq(answer, &cursor.answer))
+    }
+
     pub fn provisional_closes(&self) -> usize {
         self.closed.len()
     }
@@ -206,9 +212,31 @@ impl Declared {
     /// Refuses a motion that could have shown a [`Change`]. A loop that has had all its rows may still ask for more, and gets none.
     /// If it `is_moving`, earlier motions have yet to be made.
     pub fn check_changes(&self, motion: &Motion, is_moving: bool) -> Result<()> {
-        let is_past_end = || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.count() as i128);
+        let is_past_end = || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.known_count() as i128);
         let stays = || !is_moving && matches!(motion.way, Way::Over(1..)) && is_past_end();
         if *self.is_outdated.lock() && !stays() { Err(errors::fetch_after_change()) } else { Ok(()) }
+    }
+
+    /// Its answer, if that has a stream.
+    pub fn streamed(&self) -> Option<&Cursor> {
+        self.answer.lock().as_ref().is_some_and(|answer| answer.stream.is_some()).then_some(&self.answer)
+    }
+
+    /// If the motion only goes forward: how many rows it leaves out, and how many it counts after those.
+    pub fn steps_forward(&self, motion: &Motion) -> Option<(usize, usize)> {
+        let distance = match motion.way {
+            Way::Over(distance) | Way::Relative(distance) => distance.into(),
+            Way::Absolute(number) => i128::from(number) - *self.position.lock(),
+        };
+        let before_last = usize::try_from(distance - 1).ok()?;
+        Some(if matches!(motion.way, Way::Over(_)) { (0, before_last + 1) } else { (before_last, 1) })
+    }
+
+    /// Takes note of such a motion.
+    pub fn note_steps(&self, count: usize) {
+        let end = self.answer.lock().as_ref().map_or(0, |answer| answer.known_count()) as i128 + 1;
+        let mut position = self.position.lock();
+        *position = end.min(*position + count as i128);
     }
 
     pub fn precedes_write(&self) -> bool {

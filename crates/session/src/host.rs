@@ -101,6 +101,15 @@ pub trait Host {
         work: impl FnOnce(Option<Arc<View>>, Moment, Budget) -> T + Send + 'static,
     ) -> Result<T, Interruption>;
 
+    /// Gives `work` a stack of its own, if one is to be had. It computes only while the result is being called, up to the next item that it
+    /// gives. It is told false once it should end, as when it has not been called for long.
+    fn start_coroutine<T: Send + 'static>(
+        &mut self,
+        _work: impl FnOnce(&dyn Fn(T) -> bool) + Send + 'static,
+    ) -> Option<Coroutine<T>> {
+        None
+    }
+
     /// Whether the node can take on a new transaction. If not, the transaction is refused as overload.
     /// One that `is_under_way` is only counted.
     fn admits(&mut self, now: Moment, is_under_way: bool) -> bool;
@@ -149,6 +158,9 @@ pub trait Host {
 
     fn note_transaction_over(&mut self) {}
 }
+
+/// Returns the next item of [some work](Host::start_coroutine), unless that has ended. Only a background thread may call it.
+pub type Coroutine<T> = Box<dyn FnMut() -> Option<T> + Send>;
 
 /// What all the sessions of one node share.
 pub struct Shared {

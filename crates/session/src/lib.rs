@@ -13,6 +13,7 @@
 //! | `Statements`, `Portals` | Prepared statements, and those that have been bound to parameters. |
 //! | [`KnownStatements`] | What the node's sessions share of those: where each runs, while the schema stays the same. |
 //! | `Cursors` | The answers that DECLARE has kept. |
+//! | `Stream` | The rows of a cursor or a portal that are computed only as the client takes them. |
 //! | `ScopedSettings` | The settings, and what COMMIT or ROLLBACK will make of them. |
 //! | `Replies` | The output, with a gap for each answer that is not known yet. |
 //! | `Block` | Whether the client is inside BEGIN...COMMIT, with its `Savepoints` and its `Transaction`. |
@@ -52,6 +53,7 @@ mod sequences;
 mod session;
 pub mod settings;
 mod statements;
+mod stream;
 mod transaction;
 mod validation;
 mod watch;
@@ -59,7 +61,7 @@ mod watch;
 pub use forecast::Forecast;
 pub use forecast::StatementShape;
 pub use forwarding::Forwarded;
-pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission};
+pub use host::{Cancelled, Coroutine, Host, Interruption, Location, Metric, Shared, Submission};
 pub use known::KnownStatements;
 pub use limits::Limits;
 pub use ran::{Ran, Standing};

@@ -27,6 +27,7 @@ use crate::protocol::{CopyWriter, Hangup};
 use crate::savepoints::Innermost;
 use crate::settings::{NoticeLevel, TextStyle};
 use crate::statements::Savepoint;
+use crate::stream::{self, Stream};
 use crate::{Host, errors};
 use tidemark_base::{MemoryPool, Reservation};
 
@@ -120,6 +121,8 @@ pub struct Unfetched {
     rows: Rows,
     /// A FETCH has no rows of its own, but those of its cursor.
     passed: Option<Passed>,
+    /// It gives the rows that follow, if those have yet to be computed.
+    pub stream: Option<Box<Stream>>,
     text_style: TextStyle,
     /// The number of the last row that its query has locked and a later call has changed, or 0.
     last_changed: Arc<Mutex<u64>>,
@@ -175,6 +178,21 @@ impl Unfetched {
             Rows::InMemory(rows) => rows.len(),
             Rows::Spooled(spool, taken) => spool.count() - taken,
         }
+    }
+
+    /// Drops up to `count` of those, and returns how many.
+    pub fn skip(&mut self, count: usize) -> usize {
+        let count = count.min(self.count());
+        match &mut self.rows {
+            Rows::InMemory(rows) => rows.take(count).for_each(drop),
+            Rows::Spooled(_, taken) => *taken += count,
+        }
+        count
+    }
+
+    /// How many rows a cursor is known to have.
+    pub fn known_count(&self) -> usize {
+        self.stream.as_ref().map_or(self.count(), |stream| stream.count)
     }
 
     /// For a cursor, none of whose rows are taken. See [`Spool::rows_at`].
@@ -237,10 +255,37 @@ impl Replies {
             tag,
             rows: Rows::of(rows, spool),
             passed: None,
+            stream: None,
             text_style: TextStyle::default(),
             last_changed: Arc::default(),
             _memory: Kept { total: self.kept.clone(), bytes },
         }
+    }
+
+    /// Gives a kept answer new rows, in place of those that it has left.
+    pub fn refill(&self, answer: &mut Unfetched, stream::Rows { rows, spool, .. }: stream::Rows, count: usize) {
+        let kept = self.keep(answer.columns.take(), Some(Tag::Select(count as u64)), rows, spool);
+        *answer = Unfetched { text_style: answer.text_style.clone(), ..kept };
+    }
+
+    /// Writes up to `count` of the rows that a kept answer has left, and returns how many. Only a cursor has a `style` of its own.
+    pub async fn write_kept(
+        &mut self,
+        (answer, count): (&mut Unfetched, usize),
+        (formats, style): (&Formats, Option<&TextStyle>),
+        mut write: impl FnMut(&mut Vec<u8>, &[Value]),
+        host: &mut impl Host,
+    ) -> usize {
+        let style = style.unwrap_or(&answer.text_style);
+        let is_iso = |column| style.has_iso_intervals && !formats.is_binary(column);
+        let write = |out: &mut _, row: &_| style.zone.apply(|| write(out, row));
+        self.write_in_parts(count, |count| answer.rows.take(count), is_iso, write, host).await
+    }
+
+    /// The style of the last answer, unless another gap waits for its rows.
+    #[inline]
+    pub fn last_style(&self) -> Option<&Style> {
+        if let (_, Gap::Answer(gap)) = self.gaps.last()? { Some(&gap.style) } else { None }
     }
 
     pub fn has_gaps(&self) -> bool {
@@ -530,7 +575,7 @@ impl Replies {
                     answer.rows,
                     answer.spool,
                 );
-                let kept = Unfetched { text_style, ..kept };
+                let kept = Unfetched { text_style, stream: answer.remainder.map(Stream::new).map(Box::new), ..kept };
                 self.watched.extend(answer.watched_as.map(|call| (call, kept.last_changed.clone())));
                 *cursor.lock() = Some(kept);
                 if let Style::Fetch(fetch) = &gap.style {

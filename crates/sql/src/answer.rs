@@ -66,6 +66,8 @@ pub struct Answer {
     pub rows: Vec<Vec<Value>>,
     /// If it is set, it has all the rows. See [`crate::Caller::may_spool`].
     pub spool: Option<Arc<crate::Spool>>,
+    /// Set if the run has stopped short. See [`crate::Portion`].
+    pub cut: Option<Box<crate::Cut>>,
     pub tag: Tag,
     pub notices: Vec<Notice>,
     /// Set if it was a compare-and-set that matched, and can give this answer only while that key has that version.

@@ -54,6 +54,7 @@ pub struct Caller<'run> {
     pub level: Option<Group>,
     /// Whether a query's rows may be left on this node's disk, if they are many.
     pub may_spool: bool,
+    pub portion: crate::Portion<'run>,
     /// If they are set, the statement is planned by these. Otherwise they are set to what it was planned by, if that is anything.
     pub guesses: Option<&'run mut Option<Box<Guesses>>>,
     /// What [`Engine::check_inferred`] has just found.
@@ -362,7 +363,7 @@ impl Engine {
             let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
             routines.push((routine, links));
         }
-        let dependencies = Dependencies::new(unit.dependencies);
+        let dependencies = Dependencies::new(std::mem::take(&mut unit.dependencies));
         let all = [&unit.guesses].into_iter().chain(routines.iter().map(|(routine, _)| &routine.unit.guesses));
         let has_guesses = all.clone().any(|guesses| !guesses.is_empty());
         let guesses = Guesses(all.filter(|_| has_guesses).map(|guesses| guesses.clone().into()).collect());
@@ -380,6 +381,7 @@ impl Engine {
             let reads_more = !unit.requirements.is_empty() || !routines.is_empty() || unit.reads_feed_or_draw;
             description.is_lookup = unit.reads_system_tables && !reads_more && !has_effects;
         }
+        let streamed_tables = unit.take_streamed_tables(&action, &description);
         let (description, frame_slots, bytes) =
             (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(dependencies.all()));
         Ok(Plan {
@@ -401,6 +403,7 @@ impl Engine {
             reads_feed_or_draw: unit.reads_feed_or_draw,
             guesses,
             wear: unit.wear,
+            streamed_tables,
             inferred_from: Default::default(),
             bytes,
         })

@@ -75,7 +75,7 @@ pub use indexing::{ALL_ROWS, unbuilt_indexes};
 pub use mistake::Mistake;
 pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, table_name, table_names};
 pub use role::{Grantee, Group, Rights, Role, Verifier};
-pub use run::{take_changed_rows, take_counter_conflict};
+pub use run::{Cut, Portion, Tally, Tap, take_changed_rows, take_counter_conflict};
 pub use sampling::Guesses;
 pub use spool::Spool;
 pub use survey::{Finding as SurveyFinding, Survey};

@@ -102,6 +102,19 @@ impl Snapshot {
         Self { anchor, exactly: Some(at), ..Self::new(request, false) }
     }
 
+    /// For one that goes on with what was begun under this `plan`, and so must find the same copies.
+    pub fn begun_under(mut self, plan: Arc<Plan>) -> Self {
+        self.anchor.plan = Some(plan);
+        self
+    }
+
+    /// More rows have been read at its position, by a run of their own. So it cannot move back without a replay.
+    pub fn note_other_reads(&mut self) {
+        if let Some(position) = self.anchor.position {
+            (self.newest_seen, self.anchor.newest_answered) = (position, position);
+        }
+    }
+
     /// From now on it may write the rows that `site` writes, as far as this site holds them, and no others.
     pub fn rehearse_for(&mut self, site: Option<SiteId>) {
         self.rehearses_for = site;

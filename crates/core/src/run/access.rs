@@ -382,6 +382,26 @@ impl Access for Run<'_> {
         self.rows.store.spill(crate::context::user_of(self.budget.sender))
     }
 
+    fn fix_position(&mut self, fragments: &[Fragment]) -> Option<tidemark_base::FixedPosition> {
+        let is_complete = |&it: &Fragment| self.view.context.holding(it).is_none() || self.has_whole_copy(it);
+        let sees_only_the_log = self.discipline == Discipline::Snapshot
+            && self.usage != super::Usage::Writes
+            && self.writes.is_empty()
+            && self.rows.overlay.is_none();
+        let is_usual = !self.may_use_unaccepted && self.rehearses_for.is_none();
+        // A leader of an earlier release would replay the whole query.
+        let is_known = self.format() >= tidemark_base::Format::TWELVE;
+        if !(sees_only_the_log && is_usual && is_known && fragments.iter().all(is_complete)) {
+            return None;
+        }
+        let pin = std::sync::Arc::new(self.view.readers.pin(self.at)?);
+        Some(tidemark_base::FixedPosition { at: self.at, plan: self.view.plan().clone(), pin })
+    }
+
+    fn pause(&mut self) {
+        self.writes.reservation = None;
+    }
+
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
         (self.held_bytes, self.held_bytes_peak) = (bytes, self.held_bytes_peak.max(bytes));
         self.reserve_memory()

@@ -72,6 +72,7 @@ impl<H: Host> Session<H> {
             self.block.reserve(CALL_OVERHEAD_BYTES + told.map_or(0, <[Column]>::len))?;
         }
         if in_parts && columns.is_some() {
+            self.prepare_motion(&cursor, None).await?;
             return self.replies.keep_motion(cursor, motion, self.settings.text_style.clone()).map(Some);
         }
         self.answer_motion(cursor, motion, Some(formats)).await.map(|()| None)
@@ -87,11 +88,13 @@ impl<H: Host> Session<H> {
             self.await_writes().await?;
         }
         cursor.check_locked_rows()?;
+        self.prepare_motion(&cursor, Some(motion)).await?;
         if !self.replies.has_gaps() || cursor.admit(motion) {
             return Ok(cursor);
         }
         let is_in_one_piece = self.block.transaction.as_ref().is_some_and(|transaction| !transaction.has_answered());
         Box::pin(self.execute_calls(Ending::StayOpen)).await?;
+        self.prepare_motion(&cursor, Some(motion).filter(|_| !is_in_one_piece)).await?;
         if !is_in_one_piece {
             return Ok(cursor);
         }
@@ -114,6 +117,9 @@ impl<H: Host> Session<H> {
     }
 
     async fn answer_motion(&mut self, cursor: Declared, motion: &Motion, formats: Option<&Formats>) -> Result<()> {
+        if let Some(answer) = cursor.streamed() {
+            return Box::pin(self.move_in_stream((&cursor, answer), motion, formats)).await;
+        }
         let text_style = self.settings.text_style.clone();
         if self.replies.has_gaps() {
             self.replies.leave_gap_for_motion(cursor, motion.clone(), formats.cloned(), text_style);

@@ -47,6 +47,9 @@ impl<H: Host> Session<H> {
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
+        if self.may_stream(ending) {
+            transaction.allow_stream();
+        }
         let is_replayed = ending == Ending::Commit && transaction.has_written();
         self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
         let standby = transaction.await_standby(self.settings.awaits_standby);

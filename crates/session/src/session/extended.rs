@@ -302,7 +302,7 @@ impl<H: Host> Session<H> {
             (_, PortalProgress::Fetching(cursor)) => {
                 self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
                 self.check_locked_rows(&cursor, precedes_write).await?;
-                Box::pin(self.replies.fetch(fetch(cursor, formats), &mut self.runner.host)).await;
+                Box::pin(self.fetch_more(fetch(cursor, formats))).await?;
             }
             (_, PortalProgress::Outdated) => return Err(errors::fetch_after_change().into()),
             (_, PortalProgress::Overtaken) => {

@@ -15,6 +15,7 @@ mod repeats;
 mod replication;
 mod rollback;
 mod simple;
+mod streams;
 mod whole_call;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -122,6 +122,11 @@ impl Interactive {
         }
     }
 
+    /// See [`Snapshot::note_other_reads`].
+    pub fn note_other_reads(&mut self) {
+        self.snapshot.note_other_reads();
+    }
+
     /// See [`Snapshot::may_miss_commit`].
     pub fn may_miss_commit(&self) -> bool {
         self.snapshot.may_miss_commit()

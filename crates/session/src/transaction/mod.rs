@@ -40,6 +40,7 @@ mod refresh;
 mod retry_hint;
 mod route;
 mod states;
+mod streamed;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -478,6 +479,7 @@ impl Transaction {
             call.see(answer);
             call.won = answer.won.take().map(Box::new);
             (call.guesses, call.shown) = (answer.guesses.take(), answer.shown.take());
+            call.rows_seen = answer.cut.as_ref().map(|cut| cut.tally.rows);
             call.taken.clone_from(&answer.taken);
             interactive.has_written |= call.taken.is_some();
             if let Some(seen) = answer.counters_seen.take() {

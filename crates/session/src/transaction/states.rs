@@ -478,8 +478,9 @@ impl AtLeader {
 impl Execution {
     fn send_to_leader(mut self) -> State {
         if self.ending == Ending::Commit && self.transaction.has_unchecked_error {
-            let what = "committing writes after a change of the schema has failed on the rows of some site";
-            return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
+            let what = "committing writes after a cursor has failed in a row that it did not reach, \
+                or a change of the schema has failed on the rows of some site";
+            return State::failed(SqlError::unsupported(what, "Try that in a transaction of its own."));
         }
         let (forward_to, freshness) = (self.transaction.route.site(), self.transaction.freshness_to_send());
         if let Some(site) = forward_to.filter(|_| self.transaction.program.lock_holder.is_some()) {

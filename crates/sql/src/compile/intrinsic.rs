@@ -91,6 +91,7 @@ impl Compiler<'_> {
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.reads_feed_or_draw |=
             matches!(operation, Operation::FeedCursor | Operation::CurrentValue | Operation::LastValue);
+        self.unit.reads_node |= operation != Operation::LocalSite;
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
         if matches!(operation, Operation::Notify { .. }) {
             self.catalog.require_format_12("NOTIFY")?;

@@ -80,6 +80,7 @@ impl Compiler<'_> {
         let (calls, first_table) = ((self.volatile_calls, self.uses.calls), self.tables_read.len());
         let first_node = self.nodes;
         let (source, relation) = self.from(written)?;
+        self.unit.reads_node |= matches!(&source, Source::Function { generator, .. } if !generator.is_pure());
         let writes =
             matches!(source, Source::Function { generator: Generator::BuildIndex | Generator::MendIndexes, .. });
         let nodes = (calls.0 == self.volatile_calls && !writes).then_some(self.nodes - first_node);

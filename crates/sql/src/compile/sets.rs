@@ -184,6 +184,7 @@ impl Compiler<'_> {
         let arguments = self.exprs(self.passed(&call.arguments))?;
         let (mut generator, arguments, columns) =
             self.generator(&call.name, &call.name.name, arguments, &call.named)?;
+        self.unit.reads_node |= !generator.is_pure();
         if let Generator::Routine { is_listed, .. } = &mut generator {
             *is_listed = true;
         }

@@ -84,6 +84,8 @@ pub struct Plan {
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
+    /// [`TableUses::scanned`], if its answer depends only on rows and so can be computed in [portions](crate::Portion). Otherwise none.
+    pub streamed_tables: Vec<(tidemark_base::TableId, Option<Expr>)>,
     /// Roughly the memory that it keeps alive.
     pub bytes: usize,
 }
@@ -216,6 +218,8 @@ pub struct Unit {
     /// Whether it cancels statements or ends connections.
     pub signals: bool,
     pub reads_system_tables: bool,
+    /// Whether it uses a view or a function of Tidemark's own, whose answer at one position may change.
+    pub reads_node: bool,
     pub reads_settings: bool,
     pub reads_sequences: bool,
     pub looks_up_names: bool,
@@ -255,6 +259,16 @@ pub struct Assumptions {
     pub time_zone: bool,
     /// Only the default is implemented.
     pub interval_style: bool,
+}
+
+impl Unit {
+    /// For [`Plan::streamed_tables`].
+    pub fn take_streamed_tables(&mut self, action: &Action, description: &Description) -> Vec<(tidemark_base::TableId, Option<Expr>)> {
+        let has_effects = description.can_write || self.draws || self.calls_advisory_locks || self.signals;
+        let reads_more = self.reads_node || self.reads_system_tables || self.reads_sequences || description.looks_up_names;
+        let may_stream = matches!(action, Action::Data(Data::Select(_))) && !has_effects && !reads_more;
+        if may_stream { std::mem::take(&mut self.tables.scanned) } else { Vec::new() }
+    }
 }
 
 impl Assumptions {

@@ -532,3 +532,11 @@ pub struct SortKey {
     pub descending: bool,
     pub nulls_first: bool,
 }
+
+impl Generator {
+    /// Whether its rows follow from its arguments alone.
+    pub fn is_pure(&self) -> bool {
+        matches!(self, Self::Series(_) | Self::Unnest | Self::Builtin(_) | Self::Single)
+            || matches!(self, Self::Spread(inner, _) if inner.is_pure())
+    }
+}

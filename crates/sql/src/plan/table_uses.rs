@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidemark_base::{Detail, FunctionUses, Summary, TableId};
 
-use super::{Choice, Probe, Scan, Slot, Source, WriteKind};
+use super::{Choice, Expr, Probe, Scan, Slot, Source, WriteKind};
 use crate::catalog::Table;
 
 /// Each table comes with the variable that names the rows' owner, if one does.
@@ -12,6 +12,8 @@ use crate::catalog::Table;
 pub struct TableUses {
     reads: BTreeSet<(TableId, Option<Slot>, Option<Summary>)>,
     writes: BTreeSet<(TableId, Option<Slot>)>,
+    /// The tables and indexes that are scanned, each with its owner if a constant or a slot names one.
+    pub scanned: Vec<(TableId, Option<Expr>)>,
 }
 
 impl TableUses {
@@ -22,7 +24,13 @@ impl TableUses {
             match source {
                 Source::Select(select) => sources.push(&select.source),
                 Source::Combination(both) => sources.extend(both.branches.iter().map(|it| &it.select.source)),
-                Source::Table(scan) => drop(self.reads.insert((scan.table.id, owner_slot(scan), likely_summary(scan)))),
+                Source::Table(scan) => {
+                    self.reads.insert((scan.table.id, owner_slot(scan), likely_summary(scan)));
+                    let is_plain = |owner: &&Expr| matches!(owner, Expr::Constant(_)) || owner.as_slot().is_some();
+                    let indexes = scan.arms.iter().chain([scan]).filter_map(|scan| Some(scan.index()?.id));
+                    let owner = only_owner(scan).filter(is_plain);
+                    self.scanned.extend(indexes.chain([scan.table.id]).map(|table| (table, owner.cloned())));
+                }
                 Source::Join(inputs) => sources.extend(inputs.iter().map(|input| &input.source)),
                 Source::FullJoin(join) => sources.extend(join.sides.iter().flatten().map(|input| &input.source)),
                 _ => {}
@@ -75,6 +83,10 @@ fn likely_summary(scan: &Scan) -> Option<Summary> {
 }
 
 fn owner_slot(scan: &Scan) -> Option<Slot> {
+    only_owner(scan)?.as_slot()
+}
+
+fn only_owner(scan: &Scan) -> Option<&Expr> {
     let [Probe { owner: Some(Choice::One(owner)), .. }] = &scan.probes[..] else { return None };
-    owner.as_slot()
+    Some(owner)
 }

@@ -114,8 +114,8 @@ pub fn fetch(
     access.spend(units as u32)?;
     plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS));
     let (description, tag) = (plan.description.clone(), Tag::Select(rows.len() as u64));
-    let (spool, notices, won, unvalidated, shown) = Default::default();
-    Ok(Some(Answer { description, rows, spool, tag, notices, won, unvalidated, shown }))
+    let (spool, cut, notices, won, unvalidated, shown) = Default::default();
+    Ok(Some(Answer { description, rows, spool, cut, tag, notices, won, unvalidated, shown }))
 }
 
 #[inline]

@@ -15,6 +15,7 @@
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out, and `claims` skips or takes them.
 //!   `counters` has a replay show the numbers that its client saw, and turns what is written back into differences.
 //! - `by_key` runs the simplest queries with no machine at all.
+//! - `portion` collects the answer, or cuts it short and hands the rest out later.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
 mod activity;
@@ -47,6 +48,7 @@ mod locked_rows;
 mod memory;
 mod merge;
 mod parts;
+mod portion;
 mod profile;
 mod reach;
 mod references;
@@ -80,6 +82,7 @@ pub use expr::evaluate_constant;
 pub use formulas::{describe_entry, index_entry};
 pub use locked_rows::{note_all_rows_gone, take_changed_rows};
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
+pub use portion::{Cut, Portion, Tally, Tap};
 use references::KeyChanges;
 pub use references::{
     has_deferred_checks, move_deferred_checks, note_copied, note_retyped, require_no_deferred_checks, require_no_mode,
@@ -90,7 +93,7 @@ pub use write::ROW_FOOTPRINT_MAX;
 
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Select, Slot, WriteKind};
-use crate::spool::{ANSWER_BYTES_MAX, Spool};
+use crate::spool::Spool;
 use crate::stack;
 use crate::system::Inspector;
 use crate::{
@@ -170,6 +173,8 @@ struct Machine<'run> {
     /// See [`Caller::may_spool`]. Once there is a spool, it has the rows of the answer.
     may_spool: bool,
     spool: Option<Box<Spool>>,
+    portion: Portion<'run>,
+    cut: Option<Box<Cut>>,
     large_values: LargeValues,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
@@ -219,7 +224,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, call_number, draws, grantee, level, may_spool, has_counters, may_be_replayed, shown, .. }: Caller,
+    Caller { rows_max, call_number, draws, grantee, level, may_spool, has_counters, may_be_replayed, shown, portion, .. }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -244,6 +249,7 @@ pub fn run(
     }
     let mut result = Buffer::new(&memory);
     machine.may_spool = may_spool && matches!(plan.action, Action::Data(Data::Select(_)));
+    machine.portion = portion;
     let (mut count, mut tag) = (0, Tag::Copy(0));
     let has_user_types = plan.description.parameters.iter().any(|of| of.user().is_some());
     let run_all = |machine: &mut Machine<'_>| {
@@ -276,7 +282,7 @@ pub fn run(
     if ran.is_ok() && !machine.key_changes.notes.is_empty() {
         ran = stack::with_stack(|| machine.enforce_references(0));
     }
-    plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS * machine.rows_read + machine.spent));
+    plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + machine.work()));
     if let Err(Error::Sql(error)) = &mut ran {
         if machine.rows_left == Some(0) && (!result.rows.is_empty() || machine.spool.is_some()) {
             blame_unfetched_row(error);
@@ -286,13 +292,14 @@ pub fn run(
     ran?;
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    let Machine { notices, unvalidated, spool, counting, .. } = machine;
+    let Machine { notices, unvalidated, spool, cut, counting, .. } = machine;
     let shown = counting.and_then(|it| it.shown).filter(|it| !it.is_empty());
     let spool = spool.map(|mut spool| spool.flush().map(|_| Arc::from(spool))).transpose()?;
     Ok(Answer {
         description: plan.description.clone(),
         rows: result.rows,
         spool,
+        cut,
         tag,
         notices,
         won,
@@ -363,6 +370,7 @@ pub fn bare_plan(frame_slots: usize) -> Plan {
         reads_feed_or_draw: false,
         guesses: Default::default(),
         wear: vec![],
+        streamed_tables: vec![],
         inferred_from: Default::default(),
         bytes: 0,
     }
@@ -408,6 +416,8 @@ impl<'run> Machine<'run> {
             unpacked_pages: 0,
             may_spool: false,
             spool: None,
+            portion: Portion::Whole,
+            cut: None,
             access,
             context,
             slots,
@@ -483,18 +493,7 @@ impl<'run> Machine<'run> {
             Action::Data(data) | Action::Copy(data) => {
                 // As in PostgreSQL, a write with RETURNING runs to its end however few rows are fetched.
                 self.rows_left = self.rows_left.filter(|_| matches!(data, Data::Select(_)));
-                *count += self.data_unchecked(data, ALL, &mut |machine, row| {
-                    machine.rows_left = machine.rows_left.map(|left| left.saturating_sub(1));
-                    if machine.spool.is_none() {
-                        result.push(row)?;
-                        return if result.bytes() > ANSWER_BYTES_MAX && machine.may_spool {
-                            machine.begin_spool(result)
-                        } else {
-                            Ok(())
-                        };
-                    }
-                    machine.spool_row(row)
-                })?;
+                *count += self.answer(data, result)?;
                 if let Data::Select(Select { locks: Some(locks), .. }) = data
                     && self.rows_left == Some(0)
                 {

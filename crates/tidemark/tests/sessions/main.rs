@@ -31,6 +31,7 @@ mod schema_changes;
 mod scope;
 mod sequences;
 mod settings;
+mod streams;
 #[path = "../support/mod.rs"]
 mod support;
 mod temporary;
