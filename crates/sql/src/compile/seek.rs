@@ -97,6 +97,7 @@ impl Scan {
             is_covered: false,
             owner_filter: None,
             limits_each_range: false,
+            turn: None,
             is_retested: false,
             decodes_key: true,
             decodes: vec![true; table.stored.len()],

@@ -41,6 +41,8 @@ pub struct Following {
     pub only_by_range: bool,
     /// How many of the order's keys they are sorted by.
     pub keys: usize,
+    /// See [`Scan::turn`].
+    pub turn: Option<usize>,
 }
 
 /// The orders that would each let `select` stop early: that of its result, or one for each `min` and `max`.
@@ -62,8 +64,8 @@ pub fn wanted_orders(select: &Select) -> Vec<Vec<Ordered<'_>>> {
 pub fn follow_all(scan: &Scan, freedom: &[Freedom], orders: &[Vec<Ordered>], is_alone: bool) -> Vec<Following> {
     let follow = |order: &Vec<Ordered>| {
         let given = |fixed: &[Freedom], only_by_range| {
-            let (direction, keys) = direction_for(scan, order, freedom, fixed, is_alone);
-            Following { direction, only_by_range, keys }
+            let (direction, keys, turn) = direction_for(scan, order, freedom, fixed, is_alone);
+            Following { direction, only_by_range, keys, turn }
         };
         let (whole, by_range) = (given(&[Freedom::One], false), given(&[Freedom::One, Freedom::OnePerRange], true));
         Some(if by_range.keys > whole.keys { by_range } else { whole }).filter(|following| following.keys > 0)
@@ -99,17 +101,20 @@ fn order_of_extreme(call: &AggregateCall) -> Option<Vec<Ordered<'_>>> {
     }
 }
 
-/// The direction in which rows come sorted by the most of `keys`, and by how many, if the `fixed` columns have only one value.
+/// The direction in which rows come sorted by the most of `keys`, by how many, and where that turns, if the `fixed` columns have only one value.
 fn direction_for(
     scan: &Scan,
     keys: &[Ordered],
     freedom: &[Freedom],
     fixed: &[Freedom],
     is_alone: bool,
-) -> (Direction, usize) {
+) -> (Direction, usize, Option<usize>) {
     let is_fixed = |position: usize| fixed.contains(&freedom[position]);
     let mut free = (0..scan.key().len()).filter(|&position| !is_fixed(position)).peekable();
-    let (mut is_backward, mut count) = (None, keys.len());
+    let (mut is_backward, mut count, mut turn) = (None, keys.len(), None);
+    // The entries that agree in the columns before a turn must all be in one range.
+    let sought = scan.probes.iter().map(|probe| probe.columns.len() + usize::from(!probe.bounds.is_empty())).max();
+    let may_turn = |position: usize| scan.index.is_some() && scan.arms.is_empty() && sought < Some(position);
     for (at, &Ordered { expr, descending, nulls_first }) in keys.iter().enumerate() {
         // Once the whole key is used, there are no ties left to break.
         if free.peek().is_none() && is_alone {
@@ -123,13 +128,15 @@ fn direction_for(
         let nulls_fit = |&position: &usize| {
             nulls_first == descending || freedom[position] == Freedom::ManyButNull || scan.is_never_null(position)
         };
-        if position.filter(nulls_fit).is_none_or(|it| free.next() != Some(it))
-            || *is_backward.get_or_insert(descending) != descending
-        {
+        let is_next = position.filter(nulls_fit).is_some_and(|it| free.next() == Some(it));
+        if is_next && turn.is_none() && *is_backward.get_or_insert(descending) != descending {
+            turn = position.filter(|&it| may_turn(it));
+        }
+        if !is_next || is_backward != Some(descending != turn.is_some()) {
             // Columns that have only one value put nothing in order.
             count = if is_backward.is_some() { at } else { 0 };
             break;
         }
     }
-    (if is_backward == Some(true) { Direction::Backward } else { Direction::Forward }, count)
+    (if is_backward == Some(true) { Direction::Backward } else { Direction::Forward }, count, turn)
 }

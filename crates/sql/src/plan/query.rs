@@ -343,6 +343,8 @@ pub struct Scan {
     pub owner_filter: Option<Expr>,
     /// Whether a limit applies to each range rather than to all, because only within one are the rows in order.
     pub limits_each_range: bool,
+    /// The place in the key of its index from which the columns are read in the other direction.
+    pub turn: Option<usize>,
     /// Whether the filter still tests all that the probes seek, so that reading more rows changes no answer.
     pub is_retested: bool,
     /// Whether the entries of its index have all that is needed, so that the rows are not read.

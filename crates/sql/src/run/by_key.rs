@@ -34,7 +34,7 @@ pub fn is_by_key(plan: &Plan) -> bool {
     } = select else { return false };
     #[rustfmt::skip]
     let Scan {
-        index: None, guard: None, owner_filter: None, expected_version: None,
+        index: None, turn: None, guard: None, owner_filter: None, expected_version: None,
         table, row, arms, needs,
         admitted: _, probes: _, limits_each_range: _, is_retested: _, is_covered: _, decodes_key: _, decodes: _, numbers: _,
     } = scan else { return false };

@@ -63,11 +63,8 @@ impl<'run> Machine<'run> {
             let is_unbounded = self.rows_left == Some(0) && select.limit.is_none();
             let Some(draws) = self.draws.as_deref_mut() else { continue };
             match &mut draws.claiming {
-                Claiming::Undecided => {
-                    draws.want_claims();
-                    // The error only ends this run.
-                    return Err(unsupported("SKIP LOCKED or NOWAIT here", "Use it in a query.").into());
-                }
+                // The run goes on, to count the values of sequences that the leader's will need.
+                Claiming::Undecided => draws.want_claims(),
                 Claiming::Deciding { taken: Some(_), .. } if is_unbounded => {
                     let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
                     return Err(unsupported("SKIP LOCKED or NOWAIT on a row that may never be fetched", hint).into());

@@ -64,6 +64,7 @@ mod sorted;
 mod sorter;
 mod system;
 mod trigger;
+mod turning;
 mod views;
 mod window;
 mod with;

@@ -142,7 +142,7 @@ impl Compiler<'_> {
         let (mut inputs, followings) = self.plan_join(*sources, filter, goal)?;
         let mut leading = leading.map(|(key, _)| Box::new(key.expr.clone()));
         select.stops_early |= stops_early;
-        for Following { direction, only_by_range, keys } in followings {
+        for Following { direction, only_by_range, keys, .. } in followings {
             match &mut select.grouping {
                 _ if leading.is_some() => {
                     (select.direction, select.leading) = (direction, leading.take().filter(|_| !only_by_range))

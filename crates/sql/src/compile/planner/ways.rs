@@ -108,6 +108,7 @@ impl Compiler<'_> {
         let way = candidates.swap_remove(chosen.0);
         (*scan, *filter) = (way.scan, way.filter);
         scan.limits_each_range = way.followings.iter().any(|following| following.only_by_range);
+        scan.turn = way.followings.iter().find_map(|following| following.turn);
         self.copies.note_probes(scan);
         Ok(way.followings)
     }
@@ -172,8 +173,9 @@ impl Compiler<'_> {
 
 fn followings(scan: &Scan, freedom: &[crate::compile::seek_order::Freedom], goal: Goal) -> Vec<Following> {
     let mut all = follow_all(scan, freedom, goal.orders, goal.is_alone);
-    // The first keys of an order are of use only to stop early.
-    if goal.wanted.is_infinite() && all.iter().zip(goal.orders).any(|(following, order)| following.keys < order.len()) {
+    // The first keys of an order are of use only to stop early, and so is a turn.
+    let is_partial = |(following, order): (&Following, &Vec<_>)| following.keys < order.len() || following.turn.is_some();
+    if goal.wanted.is_infinite() && all.iter().zip(goal.orders).any(is_partial) {
         all.clear();
     }
     all
