@@ -34,8 +34,8 @@ mod time;
 mod waited_read;
 
 pub use access::{
-    Access, CatalogUses, Change, Changes, Direction, Executor, Fate, FixedPosition, FunctionUses, Operation, Page, RequestRecord, Row,
-    SchemaBarrier, Spill, Stop, Trace, Verdict,
+    Access, CatalogUses, Change, Changes, Direction, Executor, Fate, FixedPosition, FunctionUses, Operation, Page,
+    RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use attempts::Attempts;

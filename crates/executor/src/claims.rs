@@ -28,7 +28,7 @@ impl Program {
         rows
     }
 
-    pub(crate) fn has_claims_from(&self, first: usize) -> bool {
+    pub fn has_claims_from(&self, first: usize) -> bool {
         self.calls.iter().skip(first).any(|call| call.taken.is_some())
     }
 

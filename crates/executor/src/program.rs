@@ -17,8 +17,8 @@ use tidemark_sql::claims::{Taken, Upkeep};
 use tidemark_sql::counters::Shown;
 use tidemark_sql::temporary::Room;
 use tidemark_sql::{
-    Column, CopyOptions, CountersSeen, Cut, Tally, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
-    Shortfall, Spool, Supply, Tag, Validation, ValidationStep,
+    Column, CopyOptions, CountersSeen, Cut, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
+    Shortfall, Spool, Supply, Tag, Tally, Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
@@ -623,7 +623,8 @@ impl Answer {
 
     /// What it would take in a request id's record. Rows that are on disk or yet to come are never encoded, so those count as more than any limit.
     pub fn bytes_to_record(&self) -> usize {
-        self.footprint() + if self.spool.is_some() || self.cut.is_some() { crate::executor::ANSWER_BYTES_MAX + 1 } else { 0 }
+        self.footprint()
+            + if self.spool.is_some() || self.cut.is_some() { crate::executor::ANSWER_BYTES_MAX + 1 } else { 0 }
     }
 
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.

@@ -7,7 +7,7 @@ use tidemark_sql::{Caller, Cut, Error, Portion, Rights, Tally, Tap};
 use tidemark_value::{Context, SqlError};
 
 use crate::run::context_of;
-use crate::{Program, Answer, Call, Identity, Run, grantee_of};
+use crate::{Answer, Call, Identity, Program, Run, grantee_of};
 
 /// All that it takes to run one call again, without its transaction.
 #[derive(Clone, Debug)]

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use tidemark_base::{Access, Format, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{
-    Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Portion, Rights, Severity, Shortfall, Tag, notifications,
-    take_changed_rows, take_counter_conflict,
+    Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Portion, Rights, Severity, Shortfall, Tag,
+    notifications, take_changed_rows, take_counter_conflict,
 };
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
@@ -118,8 +118,15 @@ impl Run<'_> {
     }
 
     /// Runs one call that draws nothing, without its program.
-    pub(crate) fn lone_call(self, (index, call): (usize, &Call), caller: Caller, context: &mut Context, access: &mut dyn Access) -> Result<Answer, Error> {
-        let (mut tally, mut guard) = (Tally::new(&Program::empty()), Guard::new(access, call, self.rights, self.has_stopwatch));
+    pub(crate) fn lone_call(
+        self,
+        (index, call): (usize, &Call),
+        caller: Caller,
+        context: &mut Context,
+        access: &mut dyn Access,
+    ) -> Result<Answer, Error> {
+        let (mut tally, mut guard) =
+            (Tally::new(&Program::empty()), Guard::new(access, call, self.rights, self.has_stopwatch));
         as_call(call, || self.call(call, index, caller, &mut tally, context, &mut guard))?;
         Ok(tally.answers.pop().expect("a call that succeeds has an answer"))
     }

@@ -1,6 +1,6 @@
 //! Wakes a node's listeners when it has new [notifications](tidemark_sql::notifications), and sweeps their rows away.
 //!
-//! A node has hundreds of views a second. So one task looks at each, and only while somebody is listening.
+//! A node has hundreds of views a second. So one task looks at them, and only while somebody is listening.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,8 @@ use crate::Backend;
 use crate::looks::{look_in_background, next_look};
 use crate::shared::Front;
 
+/// After a look that has found nothing new. A look takes some tens of microseconds.
+const PAUSE: Duration = Duration::from_millis(3);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Several nodes need not sweep the same rows, so each looks this many intervals after the last time, at random.
 const SWEEP_INTERVALS: std::ops::Range<u32> = 2..8;
@@ -39,8 +41,9 @@ pub async fn wake_listeners(front: Arc<Front>) {
     let (herald, mut views) = (&front.herald, front.backend.views().clone());
     loop {
         views.mark_unchanged();
-        if let Some((Some(number), _)) = front.backend.read_newest(last_number) {
-            herald.last.send_if_modified(|last| std::mem::replace(last, number) != number);
+        let number = front.backend.read_newest(last_number).and_then(|(number, _)| number);
+        if !number.is_some_and(|new| herald.last.send_if_modified(|last| std::mem::replace(last, new) != new)) {
+            tokio::time::sleep(PAUSE).await;
         }
         if views.changed().await.is_err() {
             std::future::pending::<()>().await;

@@ -212,7 +212,8 @@ impl Declared {
     /// Refuses a motion that could have shown a [`Change`]. A loop that has had all its rows may still ask for more, and gets none.
     /// If it `is_moving`, earlier motions have yet to be made.
     pub fn check_changes(&self, motion: &Motion, is_moving: bool) -> Result<()> {
-        let is_past_end = || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.known_count() as i128);
+        let is_past_end =
+            || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.known_count() as i128);
         let stays = || !is_moving && matches!(motion.way, Way::Over(1..)) && is_past_end();
         if *self.is_outdated.lock() && !stays() { Err(errors::fetch_after_change()) } else { Ok(()) }
     }

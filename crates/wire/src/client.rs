@@ -63,6 +63,10 @@ pub struct Request {
     /// The reliance of this block's request for a window, which was granted. Every later position is recent enough for those reads.
     #[n(28)]
     pub confirmed: Option<Box<CopiesRead>>,
+    /// Whether it takes or ends claims on rows. It then waits for no company in the log, and is not run ahead only to save the
+    /// leader's thread, since all of a queue's workers read its head.
+    #[n(29)]
+    pub has_claims: Option<()>,
     /// The other site at which it is to run. Only its [`Terms`](crate::forwarding::Terms) go with its program.
     #[cbor(skip)]
     pub forward_to: Option<SiteId>,

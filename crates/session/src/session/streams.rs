@@ -77,11 +77,7 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    async fn fetch_from_stream(
-        &mut self,
-        Fetch { cursor, formats, rows_max }: &Fetch,
-        limit: TimeLimit,
-    ) -> Result<()> {
+    async fn fetch_from_stream(&mut self, Fetch { cursor, formats, rows_max }: &Fetch, limit: TimeLimit) -> Result<()> {
         let columns = columns_of(cursor);
         let write = Some(|out: &mut Vec<u8>, row: &[Value]| reply::data_row(out, row, &columns, formats));
         let writer = Writer { formats, style: None, write };

@@ -511,6 +511,7 @@ impl Execution {
             yields,
             confirmed,
             awaits_standby: demands.awaits_standby,
+            has_claims: (program.stays_open.is_some() || program.has_claims_from(0)).then_some(()),
             ..Request::default()
         };
         program.stays_open = None;
@@ -554,9 +555,12 @@ impl Execution {
         self.ask_sites_about_request_id(cause.map(Err), program)
     }
 
-    fn draw(self, shortfalls: Shortfalls) -> State {
-        if shortfalls.first().is_some_and(|(_, it)| it.lacks_claims && !it.lacks_values()) {
-            return self.send_to_leader();
+    fn draw(mut self, shortfalls: Shortfalls) -> State {
+        match shortfalls.first().filter(|(_, it)| it.lacks_claims) {
+            Some((_, it)) if !it.lacks_values() => return self.send_to_leader(),
+            // It goes there as soon as it has them.
+            Some(_) => self.was_sent = true,
+            None => {}
         }
         let demands = self.transaction.demands(&shortfalls);
         State::Drawing(Box::new(Drawing { execution: self, shortfalls, demands }))

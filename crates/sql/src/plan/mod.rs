@@ -263,9 +263,14 @@ pub struct Assumptions {
 
 impl Unit {
     /// For [`Plan::streamed_tables`].
-    pub fn take_streamed_tables(&mut self, action: &Action, description: &Description) -> Vec<(tidemark_base::TableId, Option<Expr>)> {
+    pub fn take_streamed_tables(
+        &mut self,
+        action: &Action,
+        description: &Description,
+    ) -> Vec<(tidemark_base::TableId, Option<Expr>)> {
         let has_effects = description.can_write || self.draws || self.calls_advisory_locks || self.signals;
-        let reads_more = self.reads_node || self.reads_system_tables || self.reads_sequences || description.looks_up_names;
+        let reads_more =
+            self.reads_node || self.reads_system_tables || self.reads_sequences || description.looks_up_names;
         let may_stream = matches!(action, Action::Data(Data::Select(_))) && !has_effects && !reads_more;
         if may_stream { std::mem::take(&mut self.tables.scanned) } else { Vec::new() }
     }

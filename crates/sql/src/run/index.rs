@@ -42,7 +42,9 @@ impl<'run> Machine<'run> {
             };
             for (at, span) in spans.into_iter().enumerate() {
                 let visited = match &scanned {
-                    None if let Some(turn) = reading.scan.turn => self.read_turning(reading, turn, span, left, visit)?,
+                    None if let Some(turn) = reading.scan.turn => {
+                        self.read_turning(reading, turn, span, left, visit)?
+                    }
                     None => self.read_range(reading, None, span, left, visit)?,
                     Some(entries) => self.read_listed(reading, &entries[at], left, visit)?,
                 };
@@ -174,7 +176,9 @@ impl<'run> Machine<'run> {
             self.spend(entries.len() * 16)?;
             entries.sort_unstable_by(|one, other| if backward { other.cmp(one) } else { one.cmp(other) });
             if let Some(turn) = reading.scan.turn {
-                entries.chunk_by_mut(|one, next| group_of(&one.0, turn) == group_of(&next.0, turn)).for_each(<[_]>::reverse);
+                entries
+                    .chunk_by_mut(|one, next| group_of(&one.0, turn) == group_of(&next.0, turn))
+                    .for_each(<[_]>::reverse);
             }
         }
         Ok(found)

@@ -225,7 +225,19 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, call_number, draws, grantee, level, may_spool, has_counters, may_be_replayed, shown, portion, .. }: Caller,
+    Caller {
+        rows_max,
+        call_number,
+        draws,
+        grantee,
+        level,
+        may_spool,
+        has_counters,
+        may_be_replayed,
+        shown,
+        portion,
+        ..
+    }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {

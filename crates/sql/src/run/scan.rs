@@ -289,7 +289,13 @@ impl<'run> Machine<'run> {
     }
 
     /// Offers the row of one entry of the scan's index.
-    pub fn read_entry(&mut self, reading: &Reading, key: &[u8], value: &[u8], visit: VisitKey<'_, 'run>) -> Result<u64> {
+    pub fn read_entry(
+        &mut self,
+        reading: &Reading,
+        key: &[u8],
+        value: &[u8],
+        visit: VisitKey<'_, 'run>,
+    ) -> Result<u64> {
         match reading.scan.is_covered {
             true => self.offer_entry(reading, &self.origin(reading.scan, key), (key, value, 0), visit),
             false => self.read_key(reading, None, &indexed_row(reading.scan, key, value), visit),

@@ -15,9 +15,17 @@ const PAGE_ROWS_MAX: u64 = 128;
 impl<'run> Machine<'run> {
     /// As [`Self::read_range`]. `span` has only whole groups, and `turn` is the place in the key of the first column that is not theirs.
     #[inline(never)]
-    pub fn read_turning(&mut self, reading: &Reading, turn: usize, span: Span, wanted: u64, visit: VisitKey<'_, 'run>) -> Result<u64> {
+    pub fn read_turning(
+        &mut self,
+        reading: &Reading,
+        turn: usize,
+        span: Span,
+        wanted: u64,
+        visit: VisitKey<'_, 'run>,
+    ) -> Result<u64> {
         let is_forward = reading.direction == Direction::Forward;
-        let turned = Reading { direction: if is_forward { Direction::Backward } else { Direction::Forward }, ..*reading };
+        let turned =
+            Reading { direction: if is_forward { Direction::Backward } else { Direction::Forward }, ..*reading };
         let (mut visited, mut read, mut rest) = (0u64, 0, span);
         while visited < wanted && !rest.is_empty() {
             let limit = (wanted - visited).saturating_add(1).max(read / 8).min(PAGE_ROWS_MAX) as usize;
@@ -27,7 +35,8 @@ impl<'run> Machine<'run> {
             held.add(page.footprint())?;
             (read, self.rows_read) = (read + page.count() as u64, self.rows_read + page.count() as u64);
             self.spend(8 * turn * page.count())?;
-            let groups = Vec::from_iter(page.rows.chunk_by(|one, next| group_of(&one.0, turn) == group_of(&next.0, turn)));
+            let groups =
+                Vec::from_iter(page.rows.chunk_by(|one, next| group_of(&one.0, turn) == group_of(&next.0, turn)));
             let whole = if page.rest.is_some() { groups.len().saturating_sub(1) } else { groups.len() };
             for (entry, row) in groups[..whole].iter().flat_map(|group| group.iter().rev()) {
                 visited = self.read_entry(reading, entry, &row.value, visit)?.saturating_add(visited);
@@ -43,7 +52,10 @@ impl<'run> Machine<'run> {
             };
             let (near, far) = if is_forward { (&last.start, &last.end) } else { (&last.end, &last.start) };
             if whole == 0 {
-                let group = Span { start: last.start.clone().max(rest.start.clone()), end: last.end.clone().min(rest.end.clone()) };
+                let group = Span {
+                    start: last.start.clone().max(rest.start.clone()),
+                    end: last.end.clone().min(rest.end.clone()),
+                };
                 visited = self.read_range(&turned, None, group, wanted - visited, visit)?.saturating_add(visited);
             }
             *(if is_forward { &mut rest.start } else { &mut rest.end }) = if whole == 0 { far } else { near }.clone();

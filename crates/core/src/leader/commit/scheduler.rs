@@ -172,8 +172,7 @@ impl Scheduler {
         }
         env.clocks.late.iter_mut().for_each(|late| late.note_activity());
         let is_prefetched = env.view.store.is_waiting_for_disk()
-            || env.is_thread_busy
-            || self.admission.is_busy(open)
+            || request.has_claims.is_none() && (env.is_thread_busy || self.admission.is_busy(open))
             || self.context.tuning.limits.always_prefetches;
         let (clock, is_under_way) = (env.pending.frontier.present().tick, request.is_under_way);
         let mut transaction = Transaction::new((env.now, clock), origin, forwarded, is_prefetched);

@@ -64,6 +64,8 @@ pub(in crate::leader) struct Transaction {
     pub lease: Duration,
     /// See [`crate::Request::yields`].
     pub yields: bool,
+    /// See [`crate::Request::has_claims`].
+    pub has_claims: bool,
     /// See [`crate::Request::uses`].
     pub uses: RowUses,
     /// Those of its rows that it only [approaches](super::row_queues).
@@ -161,6 +163,7 @@ impl Transaction {
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),
             deferred: Vec::new(),
             yields: request.yields,
+            has_claims: request.has_claims.is_some(),
             must_find_rows: request.is_retry,
             gives_way_until: Moment::MAX,
             last_tries_to_await: LAST_TRIES_AWAITED_MAX,

@@ -5,6 +5,7 @@
 //! | the entry has | it is sealed, after the one before |
 //! | --- | --- |
 //! | an answer, while no entry is in flight and clients come one at a time | at once |
+//! | a claim on a row or its end, while no entry is in flight | at once, since a queue's workers are few and each job takes several commits |
 //! | an answer, while no entry is in flight and clients overlap | half an interval, or a whole one if the node is short of CPU |
 //! | anything else that someone waits for | an interval |
 //! | only what has arrived from other sites | with the clock's next step |
@@ -37,6 +38,8 @@ pub(in crate::leader) struct Cadence {
     urgency: Urgency,
     has_overlap: bool,
     is_hurried: bool,
+    /// Whether it wants no company.
+    pub is_prompt: bool,
     sealed_at: Moment,
     /// Whether the last entry had an answer.
     had_client: bool,
@@ -80,6 +83,7 @@ impl Cadence {
         match self.urgency {
             _ if self.is_hurried => Moment(0),
             Urgency::Client | Urgency::Protocol if self.is_in_cycles => Moment(0),
+            Urgency::Client if !is_in_flight && self.is_prompt => Moment(0),
             Urgency::Client if !is_in_flight => self.sealed_at + self.gap(interval),
             Urgency::Client | Urgency::Protocol => self.sealed_at + interval,
             Urgency::Nobody => self.sealed_at + idle,
@@ -94,7 +98,7 @@ impl Cadence {
 
     pub fn note_sealed(&mut self, now: Moment) {
         self.hurried += WEIGHT * (f32::from(self.is_hurried) - self.hurried);
-        (self.sealed_at, self.is_hurried) = (now, false);
+        (self.sealed_at, self.is_hurried, self.is_prompt) = (now, false, false);
     }
 
     fn gap(&self, interval: Duration) -> Duration {

@@ -174,7 +174,8 @@ impl Compiler<'_> {
 fn followings(scan: &Scan, freedom: &[crate::compile::seek_order::Freedom], goal: Goal) -> Vec<Following> {
     let mut all = follow_all(scan, freedom, goal.orders, goal.is_alone);
     // The first keys of an order are of use only to stop early, and so is a turn.
-    let is_partial = |(following, order): (&Following, &Vec<_>)| following.keys < order.len() || following.turn.is_some();
+    let is_partial =
+        |(following, order): (&Following, &Vec<_>)| following.keys < order.len() || following.turn.is_some();
     if goal.wanted.is_infinite() && all.iter().zip(goal.orders).any(is_partial) {
         all.clear();
     }
