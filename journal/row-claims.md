@@ -38,3 +38,21 @@ which is the whole argument for safety.
 
 A write does not wait for a claim, and a plain `FOR UPDATE` takes none. Either would put a read or a commit on the path of bookings that use no queue.
 Claims are each site's own, so a group's members do not see each other's. In the group's own fragment they would, for a round trip each, but changes of placement would have to fill that.
+
+## Speed
+
+Eight procrastinate workers ran 10,000 jobs, on four cores of a crowded machine that they shared with one node or with PostgreSQL 15. Runs of one build differ by 15%.
+A job is two blocks, and so three commits here, against two there.
+
+| step | jobs a second | PostgreSQL, just before or after |
+| --- | --- | --- |
+| Claims alone | 18 | 1,379 |
+| [An index that serves `priority DESC, id`](mixed-orders.md) | 558, 570 | 1,379 |
+| A claim's entry waits for no company, and the statement does not run again on its snapshot after it has drawn its ids | 546, 629 | 1,456 |
+| Claims are not run ahead, and the listeners' task pauses after a look in vain | 517 | 1,010 |
+
+I took the entries' cadence for the limit, and was wrong: the third step's gain is lost in the noise. With `pgbench` in place of Python, the last two together took 590 to 694, where PostgreSQL
+does 2,970. Before the last, runs ahead took a quarter of the node's CPU, and at a queue's head nearly all are wasted.
+
+**What stands in the way** is that each statement runs three times: on the snapshot, for the claim or for its ids, and at COMMIT. The leader's thread has three of a job's six runs, each with five partial indexes,
+a foreign key and a trigger. With one client a COMMIT takes 0.8 to 0.9 ms against 0.3, and with eight that thread is 65% busy. A COMMIT could keep the claiming run, if nothing that it has read has changed.

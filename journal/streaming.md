@@ -1,4 +1,4 @@
-# Streaming a long answer
+# Streaming a long cursor
 
 **The problem.** A cursor over 2 million rows took 1,544 ms to give its first 100, against 0.17 ms on PostgreSQL 15, and an answer had to fit in [the node's spill files](spilling.md).
 
@@ -19,7 +19,7 @@ Three things stood in the way:
 | **Stop the first run, and give the rest by a second at the same position** | Chosen. |
 
 The first run is an ordinary one, which may move and be repeated like any other. It stops only if every fragment that its plan can read is complete at its position, so nothing can send the second back.
-The second passes the first rows again, and compares their hash with what was sent. That costs at most the first 16 MiB twice, and turns any failure of determinism into a `40001` in place of a wrong row.
+The second passes the first rows again, and compares their hash with what was sent. That costs the first fetch twice, and turns any failure of determinism into a `40001` in place of a wrong row.
 A query that sorts has done its work before its first row, so it is not stopped: the test is that the first row cost under 5 ms, or under half of the work so far.
 
 The second run has a thread for its stack, but computes only while one of the four background threads for reads waits for it. So it queues with other reads between blocks, a client that does not read takes no CPU, and cancelling needs nothing new.
@@ -35,19 +35,10 @@ The call carries how many rows were computed, and a hash of them and of any erro
 - A snapshot may move forward, as for `FOR UPDATE`, and a read-only block is never replayed at its end. Rows from the old position would then stand beside answers from the new. So the stream starts again at the new position.
 - A query that names no owner reads those that the site holds. A second run on a newer view would end early, in silence, once a copy has been dropped. So it must find the plan's copies unchanged.
 
-## What it gained
+## What is left out
 
-Release builds on a crowded machine with 32 cores:
+This was first built in [the shelved work](shelved-work.md), where it also streamed plain queries and `COPY TO` past 16 MiB. That needs a second way to finish a statement, beside the one that every booking takes,
+and a whole export was no quicker for it (3.1 s against 3.2). So only cursors and portals in a block are streamed now. Their first fetch always comes from the first run, so the session answers it as ever.
 
-| | before | after | PostgreSQL 15 |
-| --- | --- | --- | --- |
-| A cursor's first 100 of 2 million rows | 1,544 ms | 0.39 ms | 0.17 ms |
-| `COPY TO` of them all | 3.2 s | 3.1 s | 1.2 s |
-
-A `COPY TO` of 5 GB from a node with a budget of 512 MiB gave its first byte after 53 ms, took 18 s, and raised the node's peak memory by 9 MiB.
-The whole export is no quicker, since the rows are still encoded for the block and decoded again, and a `numeric` is encoded as text.
-
-## Not done
-
-The simulator's host has no threads and its clients declare no cursors, so streams are tested only on real nodes (`tests/sessions/streams.rs`). The tests of the first and the third case above fail with their cures taken out.
-In one run outside the suite, 941 cursors over rows and their copy were all right, among 2,382 transfers, 9 kills and 4 pauses of nodes. A query after its transaction's own writes is not streamed, since the second run would need those.
+Sessions with counters or temporary tables, and forwarded blocks, compute whole answers, since a second run would lack their state. So does a query after its transaction's own writes.
+The simulator's host has no threads and its clients declare no cursors, so streams are tested only on real nodes (`tests/sessions/streams.rs`).
