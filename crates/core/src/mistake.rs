@@ -31,6 +31,8 @@ pub enum Mistake {
     TrustUncoveredRows,
     /// A block is given its window without its partners' word on how far they had answered.
     WindowWithoutQuestion,
+    /// Does that only for a block that goes ahead of its partners' marks.
+    HeadStartWithoutQuestion,
     /// A block that has had a window takes it to confirm its reads of any copy.
     WindowConfirmsAllCopies,
     /// A writer gives up on a holder that may still be going by its witnesses' vouches.

@@ -37,6 +37,8 @@ struct Record {
 pub struct Habit {
     /// The block asks for its window once it has run this many calls, before the last is answered.
     pub calls: usize,
+    /// See [`tidemark_core::Window::prelude`].
+    pub prelude: u8,
     copies: Vec<(TableId, Owner, Option<Summary>)>,
     rows: Vec<(Row, Trust)>,
 }
@@ -107,6 +109,7 @@ impl Habits {
             (record.habit, record.trust) = (Habit::from(lesson, record.have_partners_varied), Trust(1));
         }
         record.habit.revise_rows(lesson);
+        record.habit.prelude = lesson.prelude_after(record.habit.calls);
     }
 }
 
@@ -122,7 +125,7 @@ impl Habit {
             source.map_or(Owner::Always(owner), Owner::Of)
         };
         let copies = lesson.copies.iter().map(|&(it, summary)| (it.table, owner_of(it.owner), summary.cloned()));
-        Self { copies: copies.collect(), calls, rows: Vec::new() }
+        Self { copies: copies.collect(), calls, prelude: 0, rows: Vec::new() }
     }
 
     /// The copies that a block will read, which has read `keys` so far. `None` if those are not as usual.
@@ -155,6 +158,18 @@ impl Habit {
                 self.rows.push((row, Trust(1)));
             }
         }
+    }
+}
+
+impl Lesson<'_> {
+    /// For a block that waits at the last of so many `calls`.
+    fn prelude_after(&self, calls: usize) -> u8 {
+        let first = |is_it: &dyn Fn(&Bytes) -> bool| self.keys.find(usize::MAX, is_it).map(|(call, _)| call);
+        // A read that has found no row is not among the keys.
+        let copies = self.copies.iter().map(|it| first(&|key| Fragment::of(key) == it.0).unwrap_or(0));
+        let needs_window = copies.chain(first(&|key| self.rows.contains(&key))).min().unwrap_or(0);
+        let [before, all] = [needs_window, self.keys.0.len()].map(|count| (count + 1).saturating_sub(calls));
+        (100 * before / all.max(1)) as u8
     }
 }
 

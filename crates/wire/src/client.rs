@@ -80,6 +80,12 @@ pub struct Window {
     /// Those that it expects to be shown, and then to write. A [`RowGrant`] says whether it has them.
     #[cbor(n(1), with = "adapter")]
     pub rows: Vec<Bytes>,
+    /// The percentage of its remaining calls that come before it reads one of those, or a partner's late row.
+    #[cbor(n(2), default)]
+    pub prelude: u8,
+    /// Whether it has lost a try. It then goes ahead of the others, since a third would hold the clock.
+    #[cbor(n(3), default)]
+    pub is_retry: bool,
 }
 
 /// What an open block has read on its own node. The request's position must be as recent as if its program had read that.
@@ -143,6 +149,9 @@ pub struct RowGrant {
     /// The rows that it has not been given with its lease or its window. See [`RowUses::deferrable`].
     #[cbor(n(0), with = "adapter")]
     pub deferred: Vec<Bytes>,
+    /// Whether its window is not open yet. Its rows may change until its partners' marks have come.
+    #[cbor(n(1), default)]
+    pub is_ahead: bool,
 }
 
 /// A role, as far as sharing goes. It has no bearing on what the transaction may do.

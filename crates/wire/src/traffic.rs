@@ -42,6 +42,20 @@ pub struct LaneChoice {
     /// Sites should count how often their writes change each of these too. From format 12.
     #[n(6)]
     pub steady: Option<SummaryVerdicts>,
+    /// By how many steps the late lane's phases are longer than the links call for. From format 12.
+    #[n(7)]
+    pub stretch: Option<u8>,
+}
+
+pub const STRETCH_MAX: u8 = 2;
+
+/// For each stretch: how many blocks would have ended within their windows with that one, and with no less.
+pub type StretchesNeeded = [u32; STRETCH_MAX as usize + 1];
+
+impl LaneChoice {
+    pub fn stretch(&self) -> u8 {
+        self.stretch.unwrap_or(0).min(STRETCH_MAX)
+    }
 }
 
 /// One site's writers over about a second. All counts are estimates from a sample.
@@ -64,6 +78,9 @@ pub struct Traffic {
     /// As `changes`, for [`LaneChoice::steady`], and for the empty summary of each table that others read. From format 12.
     #[n(5)]
     pub summary_changes: Option<SummaryChanges>,
+    /// These are not sampled. From format 12.
+    #[n(6)]
+    pub stretches_needed: Option<StretchesNeeded>,
 }
 
 pub type SummaryChanges = BTreeMap<(TableId, Summary), (u32, u32)>;

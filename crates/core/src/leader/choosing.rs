@@ -79,6 +79,9 @@ impl Leader {
         if choice.late != current.late {
             tracing::info!(late = ?choice.late, "choosing new lanes");
         }
+        if choice.stretch != current.stretch {
+            tracing::info!(steps = choice.stretch(), "choosing how far the late lane's phases are stretched");
+        }
         let made = Position::start_of(host.time.at(host.now).max(current.made.tick.next()), self.context.rank());
         self.pending.record(Event::Choose(LaneChoice { made, ..choice }));
         self.contacts.ping_all_soon(host.now);

@@ -155,9 +155,10 @@ impl Node {
         }
         let is_in_cycles = self.cycle_ends().is_some();
         let leader = self.leader.as_mut().expect("it has just been polled");
+        let awaited = leader.take_awaited_by();
         // A lone client may go on to read at another node, so all hear of its commit at once.
         let awaited = match leader.is_gathering() || is_in_cycles {
-            true => events.iter().map(awaited_by).fold(MemberSet::default(), MemberSet::union),
+            true => events.iter().map(awaited_by).fold(awaited, MemberSet::union),
             false => MemberSet::ALL,
         };
         let index = match self.context.tuning.clocks.is_thrifty {

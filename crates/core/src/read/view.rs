@@ -136,8 +136,12 @@ impl View {
 
     /// Whether its writers' late marks come as they should.
     pub fn keeps_up_with(&self, now: Moment, fragment: Fragment) -> bool {
-        let oldest = self.time.at(now) - self.context.tuning.timeouts.stall;
-        self.other_writers(fragment).all(|writer| self.frontier.promises(writer).marks.late > oldest)
+        self.has_late_marks(fragment, (self.time.at(now) - self.context.tuning.timeouts.stall).next())
+    }
+
+    /// Whether they have all got to `tick`.
+    pub fn has_late_marks(&self, fragment: Fragment, tick: Tick) -> bool {
+        self.other_writers(fragment).all(|writer| self.frontier.promises(writer).marks.late >= tick)
     }
 
     /// Whether the site's late lane can write `fragment` without a fence on all that it writes there.

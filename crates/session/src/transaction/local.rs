@@ -80,6 +80,7 @@ impl Transaction {
             }
             self.restart_from(attempt.view.position());
         }
+        self.follow_window(attempt.view);
         // Once it has a snapshot, only COMMIT needs the leader.
         let may_leave = ending == Ending::Commit || (ending == Ending::Rollback && !self.has_answered());
         let known_rights = match (&self.program.identity, &self.rights) {

@@ -553,14 +553,12 @@ impl Transaction {
         }
     }
 
-    /// For a replay of `call` that read `reads` at `position`, and did not give the answer that the client saw.
-    fn answer_changed(&mut self, call: usize, reads: &[Read], position: Position) -> Cause {
+    /// For a replay of `call` that read `reads`, and did not give the answer that the client saw.
+    fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
         let has_asked_for_lease =
             self.leased_retry().is_some() || self.earlier_rehearsal.is_some() || self.pass.is_some();
-        // It was only too late, and another window holds up less than a lease does.
-        let has_missed_window = self.pass.as_ref().is_some_and(|pass| position.tick > pass.position.tick);
         // A lease would have the owner's own clients wait for this site's link.
         let retry_hint = if self.route.site().is_some() {
             None
@@ -574,7 +572,8 @@ impl Transaction {
             let uses = self.interactive.as_ref().map(|it| it.uses_of(&rows, self.answered, row.as_ref()));
             let rows = (rows, uses.unwrap_or_default());
             let earlier = self.rehearsal().map(Arc::as_ref);
-            let is_leased = self.is_short() && !has_missed_window || earlier.is_some();
+            // Another window holds up less than a lease does.
+            let is_leased = self.is_short() && self.pass.is_none() || earlier.is_some();
             let remedy = if is_leased { Remedy::Lease } else { Remedy::LeaseForLastTry };
             self.program.calls.first().filter(|_| self.schema_changes.is_empty()).map(|first| {
                 let rehearsal = Rehearsal::new(self.cheap_calls(), rows, self.client_time, earlier);

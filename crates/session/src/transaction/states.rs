@@ -701,7 +701,7 @@ impl Execution {
             End::Failed(error) => Some(transaction.cause_of(error, answers.len())),
             End::Changed { call, reads } => {
                 answers.clear();
-                Some(transaction.answer_changed(call, &reads, receipt.position))
+                Some(transaction.answer_changed(call, &reads))
             }
             // Under a savepoint it stays open, and the first attempt may have gone on from the same failure.
             End::Repeat(position, _) if self.ending == Ending::Rollback && transaction.ends_unlike_first => {

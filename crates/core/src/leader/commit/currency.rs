@@ -250,6 +250,8 @@ fn later_reads(context: &Context, env: &Environment, it: &Transaction) -> BTreeS
 fn is_confirmed(it: &Transaction, fragment: Fragment, summary: Option<&Summary>) -> bool {
     #[cfg(debug_assertions)]
     if it.window.is_some() && crate::Mistake::WindowWithoutQuestion.is_planted()
+        || it.window.as_ref().is_some_and(|it| it.head_start.is_some())
+            && crate::Mistake::HeadStartWithoutQuestion.is_planted()
         || it.confirmed.is_some() && crate::Mistake::WindowConfirmsAllCopies.is_planted()
     {
         return true;

@@ -113,7 +113,8 @@ impl Execution {
                 keys.iter().for_each(|key| run.reads.push(Read::whole(Keys::One(key))));
             }
             // Only the marks tell whether a window is open, so the key is one that no row has.
-            let coming = transaction.reliance.iter().filter(|_| transaction.window.is_some());
+            let awaits_marks = transaction.window.as_ref().is_some_and(|it| it.ahead_of(at.tick).is_empty());
+            let coming = transaction.reliance.iter().filter(|_| awaits_marks);
             for (fragment, summary) in coming.flat_map(|it| it.reads.iter()) {
                 run.reads.push(Read { keys: Keys::One(&fragment.prefix()), summary });
             }

@@ -140,7 +140,11 @@ impl Scheduler {
     }
 
     pub fn wake_at(&self) -> Moment {
-        self.leases.wake_at().min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
+        self.leases.wake_at().min(self.windows.wake_at()).min(if self.transactions.is_empty() {
+            Moment::MAX
+        } else {
+            self.sweep_at
+        })
     }
 
     pub fn oldest_overlaid(&self) -> Position {
@@ -187,7 +191,7 @@ impl Scheduler {
             Some(Queueing::Leave(locker)) => {
                 self.leases.hand_over(env.now, locker, &mut transaction);
                 if is_under_way {
-                    self.windows.note_commit(env.now, locker);
+                    self.note_end_of_block(env, locker);
                 }
             }
             None => {}
@@ -228,6 +232,7 @@ impl Scheduler {
         self.free_hostages(env);
         self.end_leases(env.now, env.pending);
         self.follow_choice(env);
+        self.follow_marks(env);
         self.follow_schema(env);
         self.spreading.poll(env);
         if env.now >= self.sweep_at {

@@ -72,6 +72,8 @@ pub(in crate::leader) struct Transaction {
     pub deferred: Vec<Bytes>,
     /// Whether it must run once before it queues, to learn which rows it would write.
     pub must_find_rows: bool,
+    /// For a request to queue from a block that has had a window: whether its answers have yet to be found to hold after that.
+    pub may_have_lost: bool,
     /// It waits for no further lease from this moment on.
     pub gives_way_until: Moment,
     /// Except for this many more of blocks that have lost twice.
@@ -121,13 +123,37 @@ pub(in crate::leader) enum State {
 pub(in crate::leader) struct WindowWanted {
     pub locker: LockerId,
     pub rows: Vec<Bytes>,
+    /// See [`Window::is_retry`].
+    pub is_retry: bool,
+    /// False once it has waited for a row, or has come too late for all of its window. It then says nothing of how long a phase must be.
+    pub is_gauge: bool,
+    /// Whether a window has closed without letting it in.
+    pub is_left_behind: bool,
     /// Set while its window is open at this tick, and it has not been let in.
     pub held_back_at: Option<Tick>,
+    /// See [`Window::prelude`]. This is from 0 to 1.
+    pub prelude: f32,
+    /// A stop at which it need not wait for these partners' marks.
+    pub head_start: Option<(Tick, Sites)>,
 }
 
 impl WindowWanted {
-    pub fn new(Window { locker, rows }: Window) -> Self {
-        Self { locker, rows, held_back_at: None }
+    pub fn new(Window { locker, rows, prelude, is_retry }: Window) -> Self {
+        Self {
+            locker,
+            rows,
+            is_retry,
+            is_gauge: true,
+            is_left_behind: false,
+            held_back_at: None,
+            prelude: f32::from(prelude.min(100)) / 100.0,
+            head_start: None,
+        }
+    }
+
+    /// The partners whose marks it does not wait for at `clock`.
+    pub fn ahead_of(&self, clock: Tick) -> &[SiteId] {
+        self.head_start.as_ref().filter(|(stop, _)| *stop == clock).map_or(&[], |(_, partners)| partners)
     }
 }
 
@@ -157,6 +183,7 @@ impl Transaction {
             awaits_standby: request.awaits_standby,
             reliance: request.reliance,
             window: request.window.map(|window| Box::new(WindowWanted::new(*window))),
+            may_have_lost: request.confirmed.is_some() && matches!(request.queueing, Some(Queueing::Join(..))),
             confirmed: request.confirmed,
             wants_present: request.freshness.wants_present(),
             lease: request.lease.unwrap_or_default(),

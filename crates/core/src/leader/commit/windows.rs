@@ -7,50 +7,97 @@
 //! - The clock stays at its stop for the pass, within [the bound on all holds](super::leases).
 //! - The block has the rows that it expects to write, if nobody else is after them. Otherwise they are *deferred*: it joins their
 //!   [lines](super::row_queues) at the statement that shows one, so that a row is kept only for the last few round trips.
+//! - If its first statements need no window, it gets the pass *ahead* of the marks, and runs those while the marks are on their way.
+//!   It then waits at its own node. The site's plain writers are kept off its rows only once the window is open.
 //!
-//! Only a few have passes at once, for each row and at each node, and none gets one that would not end in time. The rest have read
-//! nothing, so a window that closes wastes no work. If they keep finding no room, they are refused.
+//! Only a few have passes at once, for each row and [at each node](throttle), and none gets one that would not end in time. The rest
+//! have read nothing, so a window that closes wastes no work. If they keep finding no room, they are refused.
 //!
 //! This only delays and refuses. The replay at COMMIT and the three rules decide as for any other block.
+
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Tick};
+use smallvec::SmallVec;
+use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_wire::promises::Sites;
 
-use super::environment::Decision;
+use self::throttle::Throttle;
 use super::transaction::{Transaction, WindowWanted};
 use super::waiting::{Blocker, Waiting};
+use crate::LockerId;
 use crate::context::Context;
-use crate::{LockerId, Outcome, Refusal};
 
 /// Enough for one to be ready whenever the row comes free, although some find that they need not write it.
 const PASSES_FOR_ROW_MAX: usize = 4;
-/// A node's blocks share its threads. With more, each would only take longer, and all would miss the window together.
-const PASSES_AT_NODE_MAX: usize = 24;
-/// A block that has waited this long when a window closes on it is refused, so that it hears within a second...
-const WAIT_MAX: Duration = Duration::from_millis(700);
-/// ...if this many wait for one of its rows, or at its node.
-const CROWD_FOR_ROW: usize = 24;
-const CROWD_AT_NODE: usize = 4 * PASSES_AT_NODE_MAX;
+/// This many more may be retries, which thus go ahead of those that wait.
+const PASSES_FOR_RETRIES: usize = 2;
+/// A block goes ahead of its marks by this many times what its first statements should take. It is cheaper to be early.
+const HEAD_START: f32 = 1.5;
+/// A block that has waited this long is refused, so that it hears within a second...
+const WAIT_MAX: Duration = Duration::from_millis(800);
+/// ...if windows have closed on this many that wait for one of its rows, or at its node.
+const CROWD_FOR_ROW: usize = 16;
+const CROWD_AT_NODE: usize = 48;
 
 pub(in crate::leader) struct Windows {
     context: Arc<Context>,
     passes: BTreeMap<LockerId, Pass>,
+    /// The blocks that have missed the last window. They have no rows, but still use their nodes' threads.
+    stragglers: BTreeMap<LockerId, Pass>,
     /// None of these is empty.
     rows: BTreeMap<Bytes, Crowd>,
     nodes: BTreeMap<u8, Crowd>,
+    throttle: Throttle,
+    /// How many blocks have had their rows from the start, in this window.
+    whole_passes: usize,
     /// From a pass to its COMMIT, and from a deferred row's grant to the same.
     block_time: Estimate,
     row_time: Estimate,
+    /// The shortest `block_time` of late. That is the clients' own, since some blocks always find the threads free.
+    quickest: Duration,
+    /// When the requests that wait for each partner's mark should go ahead of it.
+    starts: BTreeMap<SiteId, Moment>,
+    /// The blocks that have done so, each with the partners that it has not heard from, and the time that it can use meanwhile.
+    ahead: Vec<(LockerId, Sites, Duration)>,
+}
+
+/// A request's window, as far as it can be foreseen.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct Opening {
+    pub clock: Tick,
+    pub opens_in: Duration,
+    pub closes_in: Duration,
+}
+
+/// A block that has gone ahead, and whose marks have now come.
+pub(in crate::leader) struct Opened {
+    pub locker: LockerId,
+    pub member: u8,
+    /// Those that must be kept for it from now on.
+    pub rows: Vec<Bytes>,
+}
+
+/// How a block is let in.
+pub(in crate::leader) struct Entry {
+    pub opening: Opening,
+    pub has_rows: bool,
+    /// The partners whose marks have yet to come.
+    pub awaited: Sites,
 }
 
 struct Pass {
     member: u8,
     rows: Vec<Bytes>,
     stage: Stage,
+    /// When it was expected to come to its rows.
+    ready_at: Moment,
+    /// Its stop, if it had been waiting for that and for no row. Its COMMIT then shows how long a phase must be.
+    gauge: Option<Tick>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +112,8 @@ enum Stage {
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Crowd {
     waiting: usize,
+    /// Those of them that a window has had no room for.
+    left_behind: usize,
     inside: usize,
 }
 
@@ -75,7 +124,22 @@ struct Estimate(Duration);
 impl Windows {
     pub fn new(context: Arc<Context>) -> Self {
         let (block_time, row_time) = (Estimate(Duration::from_millis(10)), Estimate(Duration::from_millis(4)));
-        Self { context, passes: BTreeMap::new(), rows: BTreeMap::new(), nodes: BTreeMap::new(), block_time, row_time }
+        let (passes, stragglers, rows, nodes, whole_passes, quickest, starts, ahead) = Default::default();
+        let throttle = Throttle::new();
+        Self {
+            context,
+            passes,
+            stragglers,
+            rows,
+            nodes,
+            throttle,
+            whole_passes,
+            block_time,
+            row_time,
+            quickest,
+            starts,
+            ahead,
+        }
     }
 
     /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`].
@@ -84,35 +148,84 @@ impl Windows {
     }
 
     pub fn forget(&mut self, it: &Transaction) {
-        it.window.iter().for_each(|window| self.count(it.origin.member, &window.rows, |crowd| crowd.waiting -= 1));
+        let Some(window) = &it.window else { return };
+        self.count(it.origin.member, &window.rows, |crowd| {
+            crowd.waiting -= 1;
+            crowd.left_behind -= usize::from(window.is_left_behind);
+        });
     }
 
-    /// For one that has been held back before: what becomes of it at `clock`, if that is known without a run.
-    pub fn known_wait(&self, now: Moment, it: &mut Transaction, clock: Tick, time_left: Duration) -> Option<Decision> {
+    /// Whether a request should go ahead of the mark of `partner`, which is `due_in` that long. If not yet, it is woken then.
+    pub fn is_time_to_start(&mut self, now: Moment, window: &WindowWanted, partner: SiteId, due_in: Duration) -> bool {
+        let lead = self.block_time.0.mul_f32(window.prelude * HEAD_START);
+        if !lead.is_zero() && due_in > lead {
+            let start = self.starts.entry(partner).or_insert(Moment::MAX);
+            *start = (now + (due_in - lead)).min(*start);
+        }
+        !lead.is_zero() && due_in <= lead
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.starts.values().copied().min().unwrap_or(Moment::MAX)
+    }
+
+    /// Wakes the requests whose time has come, and returns the blocks whose marks have.
+    pub fn open(&mut self, now: Moment, has_mark: impl Fn(SiteId) -> bool, waiting: &mut Waiting) -> Vec<Opened> {
+        let due = self.starts.extract_if(.., |_, start| *start <= now);
+        due.for_each(|(partner, _)| waiting.wake(Blocker::Mark(partner)));
+        let opened = self.ahead.extract_if(.., |(_, partners, _)| partners.iter().all(|&site| has_mark(site)));
+        let opened = opened.map(|(locker, _, prelude)| {
+            let (pass, mut rows) = (self.passes.get_mut(&locker).expect("one that is ahead has a pass"), Vec::new());
+            if let Stage::Whole(since) = &mut pass.stage {
+                // The rest of the time it has only waited.
+                (*since, rows) = ((now - prelude).max(*since), pass.rows.clone());
+            }
+            Opened { locker, member: pass.member, rows }
+        });
+        opened.collect()
+    }
+
+    /// For one that has been held back before: what it must wait for, if that is known without a run.
+    pub fn known_wait(&mut self, now: Moment, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
         let window = it.window.as_mut()?;
-        if window.held_back_at? == clock {
-            return self.blocker(it, clock, time_left).map(Decision::Wait);
+        if window.held_back_at? == opening.clock {
+            return self.blocker(now, it, opening);
         }
         window.held_back_at = None;
-        let is_crowded = self.is_crowded(&window.rows) || self.nodes[&it.origin.member].waiting >= CROWD_AT_NODE;
-        (is_crowded && now.since(it.received) > WAIT_MAX)
-            .then_some(Decision::End(Outcome::Refused(Refusal::Overloaded)))
+        if !std::mem::replace(&mut window.is_left_behind, true) {
+            self.count(it.origin.member, &window.rows, |crowd| crowd.left_behind += 1);
+        }
+        None
     }
 
-    /// Whether it has waited too long in line for a row that cannot keep up with the blocks that wait for windows. It would fare no
-    /// better without its lease.
+    /// Whether it has waited too long for a row or a node that cannot keep up with its windows. One that is in line for such a row
+    /// would fare no better without its lease.
     pub fn crowds_out(&self, now: Moment, it: &Transaction) -> bool {
-        it.joining().is_some_and(|(_, rows)| now.since(it.received) > WAIT_MAX && self.is_crowded(rows))
+        let is_crowded = |rows| self.crowds_for(rows).any(|crowd| crowd.left_behind >= CROWD_FOR_ROW);
+        let is_at_crowded_node = || self.nodes[&it.origin.member].left_behind >= CROWD_AT_NODE;
+        now.since(it.received) > WAIT_MAX
+            && match &it.window {
+                Some(window) => is_crowded(&window.rows) || window.is_left_behind && is_at_crowded_node(),
+                None => it.joining().is_some_and(|(_, rows)| is_crowded(rows)),
+            }
     }
 
-    /// What a request must still wait for, whose window is open at `clock` and has `time_left`.
-    pub fn blocker(&self, it: &mut Transaction, clock: Tick, time_left: Duration) -> Option<Blocker> {
-        let window = it.window.as_mut()?;
-        let ahead = self.crowds_for(&window.rows).map(|crowd| crowd.inside).max().unwrap_or(0);
+    /// What a request must still wait for, whose window is open or about to be.
+    pub fn blocker(&mut self, now: Moment, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
+        let (window, clock) = (it.window.as_mut()?, opening.clock);
+        let rivals = self.crowds_for(&window.rows).map(|crowd| crowd.inside).max().unwrap_or(0);
+        let (has_waited, alone) = (it.began <= clock, self.time_alone(window, opening));
+        let ends_in = || match rivals {
+            0 => alone,
+            _ => self.rows_free_at(now, &window.rows, now + alone.saturating_sub(self.row_time.0)).since(now),
+        };
         // No other window would give it longer, so a slow client and a far partner get their chance too.
-        let has_all_of_it = ahead == 0 && it.began <= clock && window.held_back_at != Some(clock);
-        let fits = has_all_of_it || self.block_time.0.max(self.row_time.0 * (ahead as u32 + 1)) <= time_left;
-        if fits && self.has_room(it.origin.member, window) {
+        let has_all_of_it = rivals == 0 && has_waited && window.held_back_at != Some(clock);
+        let has_row = rivals < PASSES_FOR_ROW_MAX + if window.is_retry { PASSES_FOR_RETRIES } else { 0 };
+        let fits = has_row && (has_all_of_it || ends_in() <= opening.closes_in);
+        window.is_gauge &= rivals == 0;
+        if fits && self.throttle.admits(self.nodes[&it.origin.member].inside) {
+            window.is_gauge &= has_waited && window.held_back_at != Some(clock);
             return None;
         }
         window.held_back_at = Some(clock);
@@ -129,11 +242,27 @@ impl Windows {
         self.crowds_for(rows).next().is_some()
     }
 
-    pub fn give_pass(&mut self, now: Moment, member: u8, window: &WindowWanted, has_rows: bool, waiting: &mut Waiting) {
+    /// Whether `locker` has a pass, and another block is after one of its rows.
+    pub fn has_rival(&self, locker: LockerId) -> bool {
+        let pass = self.passes.get(&locker);
+        pass.is_some_and(|pass| self.crowds_for(&pass.rows).any(|crowd| crowd.inside + crowd.waiting > 1))
+    }
+
+    pub fn give_pass(&mut self, now: Moment, member: u8, window: &WindowWanted, entry: Entry, waiting: &mut Waiting) {
         self.end_pass(window.locker, waiting);
         self.count(member, &window.rows, |crowd| crowd.inside += 1);
-        let stage = if has_rows { Stage::Whole(now) } else { Stage::Approaching };
-        self.passes.insert(window.locker, Pass { member, rows: window.rows.clone(), stage });
+        self.whole_passes += usize::from(entry.has_rows);
+        let pass = Pass {
+            member,
+            rows: window.rows.clone(),
+            stage: if entry.has_rows { Stage::Whole(now) } else { Stage::Approaching },
+            ready_at: now + self.time_alone(window, entry.opening).saturating_sub(self.row_time.0),
+            gauge: (window.is_gauge && entry.has_rows).then_some(entry.opening.clock),
+        };
+        if !entry.awaited.is_empty() {
+            self.ahead.push((window.locker, entry.awaited, self.block_time.0.mul_f32(window.prelude)));
+        }
+        self.passes.insert(window.locker, pass);
     }
 
     pub fn has_pass(&self, locker: LockerId) -> bool {
@@ -154,43 +283,78 @@ impl Windows {
         Some(now + self.context.tuning.leases.pass_lease_max)
     }
 
-    /// The COMMIT of `locker` has come.
-    pub fn note_commit(&mut self, now: Moment, locker: LockerId) {
+    /// The COMMIT of `locker` has come. Returns its stop and the time that it has queued for, if it shows how long a phase must be.
+    pub fn note_commit(&mut self, now: Moment, locker: LockerId) -> Option<(Tick, Duration)> {
         match self.passes.get(&locker).map(|pass| pass.stage) {
             Some(Stage::Whole(since)) => self.block_time.note(now.since(since)),
             Some(Stage::AtRows(since)) => self.row_time.note(now.since(since)),
             _ => {}
         }
+        match *self.passes.get(&locker).or_else(|| self.stragglers.get(&locker))? {
+            Pass { gauge: Some(stop), stage: Stage::Whole(since), .. } => {
+                self.quickest = self.quickest.min(now.since(since));
+                Some((stop, now.since(since).saturating_sub(self.throttle.congested_from().max(self.quickest * 3 / 2))))
+            }
+            _ => None,
+        }
     }
 
     pub fn end_pass(&mut self, locker: LockerId, waiting: &mut Waiting) {
-        if let Some(pass) = self.passes.remove(&locker) {
+        if let Some(pass) = self.passes.remove(&locker).or_else(|| self.stragglers.remove(&locker)) {
             self.count(pass.member, &pass.rows, |crowd| crowd.inside -= 1);
+            self.ahead.retain(|(other, ..)| *other != locker);
             waiting.wake(Blocker::Pass);
         }
     }
 
     /// The clock has moved. Returns how many blocks have missed their window.
     pub fn close(&mut self, now: Moment, waiting: &mut Waiting) -> u64 {
-        let missed = Vec::from_iter(self.passes.iter().map(|(&locker, pass)| (locker, pass.stage)));
-        for &(locker, stage) in &missed {
-            // It says only that it takes longer than so far.
-            if matches!(stage, Stage::Whole(since) if now.since(since) > self.block_time.0) {
-                self.note_commit(now, locker);
-            }
-            self.end_pass(locker, waiting);
+        for pass in std::mem::take(&mut self.stragglers).into_values() {
+            self.count(pass.member, &[], |crowd| crowd.inside -= 1);
         }
+        let mut whole_missed = 0;
+        for (locker, mut pass) in std::mem::take(&mut self.passes) {
+            match &mut pass.stage {
+                // Its marks are late, which is no slowness of its own.
+                Stage::Whole(since) if self.ahead.iter().any(|(other, ..)| *other == locker) => *since = now,
+                Stage::Whole(since) => {
+                    whole_missed += 1;
+                    // It says only that it takes longer than so far.
+                    if now.since(*since) > self.block_time.0 {
+                        self.block_time.note(now.since(*since));
+                    }
+                }
+                _ => {}
+            }
+            for row in std::mem::take(&mut pass.rows) {
+                change_crowd(&mut self.rows, &row, |crowd| crowd.inside -= 1);
+            }
+            self.stragglers.insert(locker, pass);
+        }
+        self.throttle.note_close(std::mem::take(&mut self.whole_passes), whole_missed, self.block_time.0);
+        self.quickest = (self.quickest + self.quickest / 8 + Duration::from_millis(1)).min(self.block_time.0);
+        self.starts.clear();
+        self.ahead.clear();
         waiting.wake(Blocker::Pass);
-        missed.len() as u64
+        self.stragglers.len() as u64
     }
 
-    fn has_room(&self, member: u8, window: &WindowWanted) -> bool {
-        self.nodes[&member].inside < PASSES_AT_NODE_MAX
-            && self.crowds_for(&window.rows).all(|crowd| crowd.inside < PASSES_FOR_ROW_MAX)
+    /// How long a block will take from now if it waits for no row.
+    fn time_alone(&self, window: &WindowWanted, opening: Opening) -> Duration {
+        self.block_time.0.max(opening.opens_in + self.block_time.0.mul_f32(1.0 - window.prelude))
     }
 
-    fn is_crowded(&self, rows: &[Bytes]) -> bool {
-        self.crowds_for(rows).any(|crowd| crowd.waiting >= CROWD_FOR_ROW)
+    /// When the blocks that have passes for `rows` will have had their turns, with one more that is `ready_at` that moment.
+    fn rows_free_at(&self, now: Moment, rows: &[Bytes], ready_at: Moment) -> Moment {
+        let rivals = self.passes.values().filter(|pass| pass.rows.iter().any(|row| rows.contains(row)));
+        let starts = rivals.map(|pass| match pass.stage {
+            Stage::Whole(_) => pass.ready_at,
+            Stage::Approaching => pass.ready_at.max(now),
+            Stage::AtRows(since) => since,
+        });
+        let mut starts: SmallVec<[Moment; 8]> = starts.chain([ready_at]).collect();
+        starts.sort_unstable();
+        starts.into_iter().fold(Moment(0), |free, start| (free.max(start) + self.row_time.0).max(now))
     }
 
     fn crowds_for(&self, rows: &[Bytes]) -> impl Iterator<Item = &Crowd> {
@@ -198,15 +362,16 @@ impl Windows {
     }
 
     fn count(&mut self, member: u8, rows: &[Bytes], change: impl Fn(&mut Crowd)) {
-        fn at<Key: Ord + Clone>(crowds: &mut BTreeMap<Key, Crowd>, key: &Key, change: impl Fn(&mut Crowd)) {
-            let crowd = crowds.entry(key.clone()).or_default();
-            change(crowd);
-            if *crowd == Crowd::default() {
-                crowds.remove(key);
-            }
-        }
-        at(&mut self.nodes, &member, &change);
-        rows.iter().for_each(|key| at(&mut self.rows, key, &change));
+        change_crowd(&mut self.nodes, &member, &change);
+        rows.iter().for_each(|key| change_crowd(&mut self.rows, key, &change));
+    }
+}
+
+fn change_crowd<Key: Ord + Clone>(crowds: &mut BTreeMap<Key, Crowd>, key: &Key, change: impl Fn(&mut Crowd)) {
+    let crowd = crowds.entry(key.clone()).or_default();
+    change(crowd);
+    if *crowd == Crowd::default() {
+        crowds.remove(key);
     }
 }
 

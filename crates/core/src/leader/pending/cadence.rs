@@ -15,6 +15,7 @@
 use std::time::Duration;
 
 use tidemark_base::Moment;
+use tidemark_consensus::MemberSet;
 
 use crate::Tuning;
 
@@ -52,6 +53,8 @@ pub(in crate::leader) struct Cadence {
     pub is_in_cycles: bool,
     /// The share of the recent entries that were hurried.
     hurried: f32,
+    /// The members whose clients wait for the next entry, although it may have no answer for them.
+    pub awaited_by: MemberSet,
 }
 
 impl Cadence {
@@ -76,6 +79,10 @@ impl Cadence {
 
     pub fn hurry(&mut self) {
         self.is_hurried = true;
+    }
+
+    pub fn hurry_for(&mut self, member: u8) {
+        (self.is_hurried, self.awaited_by) = (true, self.awaited_by.union(MemberSet::of(member)));
     }
 
     /// `idle` is how long an entry that nobody waits for may stay open.

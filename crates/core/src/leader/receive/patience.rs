@@ -12,6 +12,11 @@ impl Leader {
         self.pending.cadence.is_gathering()
     }
 
+    /// The members that wait for the entry that has just been sealed, for other reasons than its answers.
+    pub fn take_awaited_by(&mut self) -> tidemark_consensus::MemberSet {
+        std::mem::take(&mut self.pending.cadence.awaited_by)
+    }
+
     /// Whether entries come at their own pace, so that other sites' messages lose little by waiting for company.
     /// With one lane, a transaction that waits is part of a chain of sites, and each would add its delay.
     pub fn has_steady_entries(&self) -> bool {

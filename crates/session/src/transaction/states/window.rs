@@ -23,6 +23,7 @@ pub struct AwaitingWindow {
     run: FinishedRun,
     copies: CopiesRead,
     rows: Vec<Bytes>,
+    prelude: u8,
 }
 
 /// The window that a block has been given.
@@ -30,6 +31,8 @@ pub(in crate::transaction) struct Pass {
     pub position: Position,
     /// The reads for which that position is recent enough.
     pub confirmed: CopiesRead,
+    /// See [`tidemark_core::RowGrant::is_ahead`].
+    is_ahead: bool,
 }
 
 impl Execution {
@@ -55,8 +58,8 @@ impl Execution {
         keys.0.extend(run.report.answers.iter().map(|it| it.notes.reads.iter().map(|read| &read.key).collect()));
         match habit.copies(&keys).filter(|_| has_all) {
             Some(copies) => {
-                let rows = habit.rows(&keys);
-                State::AwaitingWindow(Box::new(AwaitingWindow { execution: self, run, copies, rows }))
+                let (rows, prelude) = (habit.rows(&keys), habit.prelude);
+                State::AwaitingWindow(Box::new(AwaitingWindow { execution: self, run, copies, rows, prelude }))
             }
             None => self.queue_for_rows(run),
         }
@@ -73,7 +76,12 @@ impl AwaitingWindow {
     pub fn request(&self, locker: LockerId) -> Request {
         Request {
             reliance: Some(Box::new(Reliance { reads: self.copies.clone(), locker: None, may_read_more: None })),
-            window: Some(Box::new(Window { locker, rows: self.rows.clone() })),
+            window: Some(Box::new(Window {
+                locker,
+                rows: self.rows.clone(),
+                prelude: self.prelude,
+                is_retry: self.execution.transaction.remedy.is_some(),
+            })),
             freshness: self.execution.transaction.demands.read.freshness,
             is_under_way: self.execution.transaction.has_answered(),
             ..request_for(&Program::empty())
@@ -94,7 +102,8 @@ impl AwaitingWindow {
         };
         let transaction = &mut *self.execution.transaction;
         transaction.restart_after_wait(finished.position, now);
-        transaction.pass = Some(Box::new(Pass { position: finished.position, confirmed: self.copies }));
+        let is_ahead = finished.grant.as_ref().is_some_and(|grant| grant.is_ahead);
+        transaction.pass = Some(Box::new(Pass { position: finished.position, confirmed: self.copies, is_ahead }));
         if let Some((interactive, grant)) = transaction.interactive.as_mut().zip(finished.grant) {
             (interactive.answered_rows, interactive.queued_rows) = (self.rows.len(), self.rows);
             interactive.note_grant(Some(*grant));
@@ -104,6 +113,16 @@ impl AwaitingWindow {
 }
 
 impl Transaction {
+    /// A block that has begun ahead of its window moves up to `view` once that is open. Its rows have not been kept for it until then.
+    pub(in crate::transaction) fn follow_window(&mut self, view: &View) {
+        let Some(pass) = self.pass.as_mut().filter(|pass| pass.is_ahead) else { return };
+        let stop = pass.position.tick;
+        pass.is_ahead = !pass.confirmed.iter().all(|(fragment, _)| view.has_late_marks(fragment, stop));
+        if !pass.is_ahead && view.position().tick == stop {
+            self.restart_from(view.position());
+        }
+    }
+
     /// For its requests to the leader. See [`Request::confirmed`].
     pub(super) fn confirmed_by_window(&self) -> Option<Box<CopiesRead>> {
         self.pass.as_ref().map(|pass| Box::new(pass.confirmed.clone()))

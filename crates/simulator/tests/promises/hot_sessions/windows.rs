@@ -286,6 +286,53 @@ fn clients_that_pause_in_their_windows_and_second_tries_hold_no_clock_for_long()
     assert!(lag_max <= 50 + 75 + 10 + 15, "{lag_max}");
 }
 
+/// Of the bookings, in percent.
+fn share_of(jobs: &[Job], is_so: impl Fn(&Job) -> bool) -> usize {
+    bookings(jobs).filter(|job| is_so(job)).count() * 100 / bookings(jobs).count()
+}
+
+#[test]
+fn phases_grow_for_blocks_that_miss_their_windows_and_shorten_afterwards() {
+    let mut desk = Desk::start(7);
+    let prompt = Traffic { bookings: 10.0, plain_writes: 10.0, rows: 1..9, ..Traffic::default() };
+    let mut measure = |traffic: &Traffic, settling| {
+        desk.run(traffic, millis(settling));
+        let from = desk.it.cluster.now();
+        desk.run(traffic, millis(1500));
+        let mut jobs = desk.finish();
+        assert_serializable(&jobs);
+        assert!(stale(&jobs).is_none());
+        jobs.retain(|job| job.arrived >= from);
+        jobs
+    };
+    // The link between A and B leaves 22 ms of a phase. The last tries of those that lose before the phases have grown take seconds to drain.
+    let slow = measure(&Traffic { pause: millis(10), bookings: 5.0, ..prompt.clone() }, 7000);
+    assert!(share_of(&slow, |job| job.tries > 1) <= 5, "{} in 100 have lost", share_of(&slow, |job| job.tries > 1));
+    let late = share_of(&measure(&prompt, 7000), |job| job.took > millis(260));
+    assert!(late <= 2, "{late} in 100 were slow");
+}
+
+#[test]
+fn a_port_that_keeps_stalling_holds_up_only_the_bookings_that_read_its_rows() {
+    let mut desk = Desk::start(8);
+    let (nodes, traffic) = ([0, 1, 2].map(|member| desk.node(1, member)), Traffic { bookings: 70.0, ..busy() });
+    for _ in 0..25 {
+        for (fault, most) in [(Fault::Pause as fn(NodeId) -> Fault, 100), (Fault::Resume, 220)] {
+            nodes.iter().for_each(|&node| desk.it.cluster.inject(fault(node)).unwrap());
+            let time = millis(desk.random.random_range(20..most));
+            desk.run(&traffic, time);
+        }
+    }
+    let mut jobs = desk.finish();
+    assert_serializable(&jobs);
+    assert!(stale(&jobs).is_none());
+    jobs.retain(|job| job.row.0 != 1);
+    jobs.retain(|job| job.partners.is_none_or(|(_, partner)| partner != 1));
+    assert_eq!(jobs.iter().filter(|job| job.error.is_some()).count(), 0);
+    let late = share_of(&jobs, |job| job.took > millis(400));
+    assert!(late <= 5, "{late} in 100 were slow, of those that had nothing to do with that port");
+}
+
 #[test]
 fn blocks_that_begin_alike_but_mostly_only_read_do_not_wait() {
     let mut desk = Desk::start(4);
@@ -342,6 +389,13 @@ fn bookings_in_windows_are_serializable_and_fresh_under_faults() {
 fn a_window_without_a_question_is_caught() {
     assert!((0..4).any(|seed| {
         stale(&Mistake::WindowWithoutQuestion.plant(|| run_with_faults(Desk::start(seed), seed))).is_some()
+    }));
+}
+
+#[test]
+fn a_block_that_goes_ahead_of_its_marks_without_a_question_is_caught() {
+    assert!((0..4).any(|seed| {
+        stale(&Mistake::HeadStartWithoutQuestion.plant(|| run_with_faults(Desk::start(seed), seed))).is_some()
     }));
 }
 

@@ -21,13 +21,13 @@ use crate::leader::time::lanes::phases::{Phases, late_places};
 use crate::leader::time::lanes::turns::{TurnWanted, Turns};
 use crate::rules::Covered;
 use crate::run::Ran;
-use crate::site::Limit;
+use crate::site::{Frontier, Limit};
 
 pub(in crate::leader) struct LateLane {
     context: Arc<Context>,
     pub phases: Phases,
-    /// The one that its stops are placed by.
-    format: Option<Format>,
+    /// The format that its stops are placed by, and the stretch of its phases.
+    timetable: Option<(Format, u8)>,
     pub fences: LateFences,
     pub terms: Terms,
     pub turns: Turns,
@@ -37,15 +37,16 @@ impl LateLane {
     pub fn new(context: Arc<Context>) -> Self {
         let (fences, terms) = (LateFences::new(context.clone()), Terms::new(context.clone()));
         let (turns, phases) = (Turns::new(context.clone(), Lane::Late), Phases::new(&context));
-        Self { fences, terms, turns, phases, format: None, context }
+        Self { fences, terms, turns, phases, timetable: None, context }
     }
 
-    pub fn follow_format(&mut self, format: Format) {
-        if self.format.replace(format) != Some(format) {
+    pub fn follow_timetable(&mut self, frontier: &Frontier) {
+        let (format, stretch) = (frontier.changes.course.format, frontier.choice.stretch());
+        if self.timetable.replace((format, stretch)) != Some((format, stretch)) {
             let places = late_places(&self.context, format);
-            self.phases = self.phases.with_places(&self.context, &places);
+            self.phases = self.phases.with_places(&self.context, &places).stretched(&self.context, stretch);
             self.fences.phases = self.phases;
-            self.turns.move_stops(places);
+            self.turns.move_stops(self.phases, places);
         }
     }
 

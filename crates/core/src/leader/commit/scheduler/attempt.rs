@@ -68,6 +68,7 @@ impl Scheduler {
         if let Some(decision) = self.known_window_wait(env, it) {
             return Ok(decision);
         }
+        self.gives_head_start(env, it);
         // Looking at what the last run needed is much cheaper than another run.
         let limit = it.last_run.reads.row_limit(&self.context, &env.pending.frontier, at);
         if let Some(limit) = limit.filter(|limit| limit.is_prepared()) {
@@ -92,7 +93,10 @@ impl Scheduler {
             return Ok(Decision::Wait(lease));
         }
         Ok(match self.execution.run(env.now, env.view, env.pending, (id, it), limit)? {
-            Next::Judge(ran) => self.judge(env, id, it, *ran),
+            Next::Judge(ran) => match self.judge(env, id, it, *ran) {
+                Decision::Wait(Blocker::Mark(_)) if self.gives_head_start(env, it) => return self.attempt(env, id, it),
+                decision => decision,
+            },
             Next::Again => return self.attempt(env, id, it),
             Next::WaitForCapacity => Decision::Wait(Blocker::Capacity),
             // Those that have the memory may be waiting behind its fences, here or through other sites. A rest would outlast their patience.
@@ -120,6 +124,11 @@ impl Scheduler {
         clock: Tick,
     ) -> Option<Blocker> {
         let (locker, _) = it.joining().filter(|_| !it.must_find_rows)?;
+        if self.has_missed_window(it) {
+            self.row_queues.leave(locker, &mut self.transactions.waiting);
+            it.arrived = it.arrived.min(env.now);
+            return None;
+        }
         let waiting = &mut self.transactions.waiting;
         let has_pass = self.windows.has_pass(locker);
         let Some(blocker) = self.row_queues.join(env.now, it, has_pass, waiting) else {

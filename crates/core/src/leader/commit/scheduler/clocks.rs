@@ -4,6 +4,7 @@ use tidemark_base::{Lane, Moment, Position, SiteId, Tick};
 use tidemark_wire::event::Event;
 
 use super::Scheduler;
+use super::windows::can_miss_turn;
 use crate::leader::commit::environment::Environment;
 use crate::leader::contacts::Contacts;
 use crate::leader::pending::Pending;
@@ -19,8 +20,14 @@ impl Scheduler {
         }
         let before = env.pending.frontier.clock(Lane::Late);
         let (next_stop, has_passes) = (late.next_stop(before), self.windows.has_passes());
+        let phase = late.phases.length();
+        let may_be_late = || {
+            let mut due = self.transactions.iter().filter(|(_, it)| it.turn == Some(before));
+            due.any(|(_, it)| !can_miss_turn(&self.context, env.now, it, phase))
+        };
         let is_held = |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step, next_stop, has_passes);
-        let Some(event) = late.advance(env.now, env.time, &env.pending.frontier, &self.late.turns, wanted, is_held)
+        let Some(event) =
+            late.advance(env.now, env.time, &env.pending.frontier, (&self.late.turns, may_be_late), wanted, is_held)
         else {
             return false;
         };
@@ -92,7 +99,7 @@ impl Scheduler {
     /// Brings the lanes in line with the choice that the sites have made.
     pub(super) fn follow_choice(&mut self, env: &mut Environment) {
         let wants_late_lane = self.late.terms.wants_late_lane(&env.pending.frontier);
-        self.late.follow_format(env.pending.frontier.changes.course.format);
+        self.late.follow_timetable(&env.pending.frontier);
         env.clocks.late.iter_mut().for_each(|late| late.phases = self.late.phases);
         env.clocks.watch(env.now, env.time, wants_late_lane, env.pending, env.contacts);
         self.early.fences.prefers_standing = env.clocks.alternating.is_some();

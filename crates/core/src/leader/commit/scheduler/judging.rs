@@ -75,9 +75,14 @@ impl Scheduler {
                 Decision::Wait(blocker)
             }
             Ok(_) if let Some(blocker) = self.window_blocker(env, it) => Decision::Wait(blocker),
+            Ok(_) if self.has_missed_window(it) && !ran.result.as_ref().is_ok_and(|verdict| verdict.has_lost) => {
+                it.may_have_lost = false;
+                Decision::Again
+            }
             // A run that has had the site to itself would be lost if it waited, so it has waited before, unless it has a lease.
             Ok(_)
                 if (ran.memo.is_some() || self.execution.long.is_prepared(id) || self.leases.covers_retry(it))
+                    && !self.has_missed_window(it)
                     && let Some(lease) = self.leases.blocker(env.now, it, &ran) =>
             {
                 Decision::Wait(lease)
@@ -212,7 +217,7 @@ impl Scheduler {
             is_at_each_site: false,
             grant,
         };
-        if joined.is_some_and(|locker| self.row_queues.is_awaited(locker)) {
+        if joined.is_some_and(|locker| self.row_queues.is_awaited(locker) || self.windows.has_rival(locker)) {
             // The whole queue waits for this entry. A hurried one costs many transactions' CPU.
             env.pending.hurry();
         }
@@ -242,6 +247,6 @@ impl Scheduler {
             env.pending.hurry();
         }
         let deferred = std::mem::take(&mut it.deferred);
-        (!deferred.is_empty()).then(|| Box::new(RowGrant { deferred }))
+        (!deferred.is_empty()).then(|| Box::new(RowGrant { deferred, is_ahead: false }))
     }
 }

@@ -2,41 +2,111 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Lane, SiteId};
+use tidemark_base::{Lane, Moment, SiteId};
+use tidemark_wire::promises::Sites;
+use tidemark_wire::traffic::STRETCH_MAX;
 
 use super::Scheduler;
-use crate::RowGrant;
+use crate::context::Context;
 use crate::leader::commit::environment::{Decision, Environment};
+use crate::leader::commit::last_run::LastRun;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::Blocker;
+use crate::leader::commit::windows::{Entry, Opened, Opening};
+use crate::leader::time::lanes::phases::Phases;
+use crate::site::Limit;
+use crate::{LockerId, RowGrant};
+
+/// How long a block goes on missing turns for late marks, before the clock waits for it. That is about two turns.
+const PATIENCE: Duration = Duration::from_millis(600);
 
 impl Scheduler {
     /// What becomes of a request for a window, if that is known without a run.
-    pub(super) fn known_window_wait(&self, env: &Environment, it: &mut Transaction) -> Option<Decision> {
-        let time_left = self.window_left(env, it)?;
-        self.windows.known_wait(env.now, it, env.pending.frontier.clock(Lane::Late), time_left)
+    pub(super) fn known_window_wait(&mut self, env: &Environment, it: &mut Transaction) -> Option<Decision> {
+        let (opening, window) = self.opening(env, it).zip(it.window.as_ref())?;
+        // One window after another has had no room for it, although its row was free.
+        let is_left_again =
+            window.is_gauge && window.is_left_behind && window.held_back_at.is_some_and(|stop| stop < opening.clock);
+        if is_left_again {
+            self.sampler.note_stretch_needed((env.pending.frontier.choice.stretch() + 1).min(STRETCH_MAX).into());
+        }
+        self.windows.known_wait(env.now, it, opening).map(Decision::Wait)
+    }
+
+    /// Whether it asks for rows for a block whose window has closed. That has mostly lost, and learns so without standing in line.
+    pub(super) fn has_missed_window(&self, it: &Transaction) -> bool {
+        it.may_have_lost && it.locker().is_some_and(|locker| !self.windows.has_pass(locker))
+    }
+
+    /// The COMMIT of `locker` has come.
+    pub(super) fn note_end_of_block(&mut self, env: &Environment, locker: LockerId) {
+        if let Some((stop, queued)) = self.windows.note_commit(env.now, locker) {
+            // Longer phases would only bring larger bursts, in which it would queue for longer.
+            let span = env.time.since(stop).saturating_sub(queued + self.context.tuning.leases.overdue_hold_max);
+            self.sampler.note_stretch_needed(Phases::stretch_for(&self.context, span));
+        }
+    }
+
+    /// Says whether a request that stands at its turn, and lacks only marks, has just been excused from waiting for those.
+    pub(super) fn gives_head_start(&mut self, env: &Environment, it: &mut Transaction) -> bool {
+        let (frontier, at) = (&env.pending.frontier, env.pending.frontier.next_position(Lane::Late));
+        let Some(window) = &mut it.window else { return false };
+        // Its last run has left out what it must wait for.
+        if window.head_start.take_if(|(stop, _)| *stop != at.tick).is_some() {
+            it.last_run = LastRun::default();
+        }
+        let limits = || it.last_run.reads.limits(&self.context, frontier, at, Lane::Late);
+        if it.turn != Some(at.tick) || window.head_start.is_some() || !limits().all(|limit| limit.is_late_mark()) {
+            return false;
+        }
+        let partners: Sites = limits().map(|limit| limit.writer).collect();
+        let Some((link, last)) = partners.iter().map(|&site| (env.contacts.time_to_ask(site), site)).max() else {
+            return false;
+        };
+        let has_start = self.windows.is_time_to_start(env.now, window, last, (at.tick + link).since(env.time));
+        if has_start {
+            (window.head_start, it.last_run) = (Some((at.tick, partners)), LastRun::default());
+        }
+        has_start
+    }
+
+    /// Opens the windows of the blocks that have begun ahead of their marks, if those have come.
+    pub(super) fn follow_marks(&mut self, env: &mut Environment) {
+        let until = env.now + self.context.tuning.leases.pass_lease_max;
+        let waiting = &mut self.transactions.waiting;
+        for Opened { locker, member, rows } in self.windows.open(env.now, |site| has_mark(env, site), waiting) {
+            env.pending.cadence.hurry_for(member);
+            let has_rows = rows.is_empty()
+                || self.row_queues.take_if_free(locker, &rows, until, waiting)
+                    && self.leases.protect(env.now, &env.pending.frontier, locker, rows, until);
+            if !has_rows {
+                self.row_queues.leave(locker, waiting);
+            }
+        }
     }
 
     /// What one must wait for whose run could commit.
-    pub(super) fn window_blocker(&self, env: &Environment, it: &mut Transaction) -> Option<Blocker> {
-        let time_left = self.window_left(env, it)?;
-        self.windows.blocker(it, env.pending.frontier.clock(Lane::Late), time_left)
+    pub(super) fn window_blocker(&mut self, env: &Environment, it: &mut Transaction) -> Option<Blocker> {
+        let opening = self.opening(env, it)?;
+        self.windows.blocker(env.now, it, opening)
     }
 
     /// With one lane there are no windows, and the block only learns the position.
     pub(super) fn give_pass(&mut self, env: &Environment, it: &Transaction) -> Option<Box<RowGrant>> {
-        let window = it.window.as_ref().filter(|_| env.clocks.late.is_some())?;
+        let (opening, window) = self.opening(env, it).zip(it.window.as_ref())?;
         let (locker, rows, waiting) = (window.locker, &window.rows, &mut self.transactions.waiting);
         let until = env.now + self.context.tuning.leases.pass_lease_max;
+        let awaited: Sites = awaited_marks(env, it).collect();
+        let is_ahead = !awaited.is_empty();
         let has_rows = rows.is_empty()
             || !self.windows.has_pass_for(rows)
                 && self.row_queues.take_if_free(locker, rows, until, waiting)
-                && self.leases.protect(env.now, &env.pending.frontier, locker, rows.clone(), until);
+                && (is_ahead || self.leases.protect(env.now, &env.pending.frontier, locker, rows.clone(), until));
         if !has_rows {
             self.row_queues.leave(locker, waiting);
         }
-        self.windows.give_pass(env.now, it.origin.member, window, has_rows, waiting);
-        Some(Box::new(RowGrant { deferred: if has_rows { Vec::new() } else { rows.clone() } }))
+        self.windows.give_pass(env.now, it.origin.member, window, Entry { opening, has_rows, awaited }, waiting);
+        Some(Box::new(RowGrant { deferred: if has_rows { Vec::new() } else { rows.clone() }, is_ahead }))
     }
 
     /// Counts a commit, and returns the other sites that it waited for. A block that had a window did that before it began.
@@ -49,9 +119,31 @@ impl Scheduler {
         self.tally.count(env.now, self.context.site, env.clocks.late.is_some(), is_in_window, it)
     }
 
-    /// How long the clock may yet stay where it is, if `it` asks for a window.
-    fn window_left(&self, env: &Environment, it: &Transaction) -> Option<Duration> {
+    /// How things stand for `it`, if it asks for a window.
+    fn opening(&self, env: &Environment, it: &Transaction) -> Option<Opening> {
         let (late, clock) = (it.window.as_ref().and(env.clocks.late.as_ref())?, env.pending.frontier.clock(Lane::Late));
-        Some(late.time_to_next_stop(clock) + self.leases.overdue_hold_left(env.now, clock))
+        let link = awaited_marks(env, it).map(|site| env.contacts.time_to_ask(site)).max();
+        Some(Opening {
+            clock,
+            opens_in: link.map_or(Duration::ZERO, |link| (clock + link).since(env.time)),
+            closes_in: late.time_to_next_stop(clock) + self.leases.overdue_hold_left(env.now, clock),
+        })
     }
+}
+
+/// Whether the clock should rather leave the stop of `it` than be late for the next. A site that waited for each late mark would
+/// be late for all its own partners, and they for theirs. But a link that outlasts the `phase` would never give a block its turn.
+pub(super) fn can_miss_turn(context: &Context, now: Moment, it: &Transaction, phase: Duration) -> bool {
+    let is_near = |limit: Limit| context.plan.round_trip(context.site, limit.writer) / 2 < phase;
+    (it.window.is_some() || it.confirmed.is_some()) && now.since(it.received) < PATIENCE && it.limit.is_none_or(is_near)
+}
+
+/// The partners whose marks a request for a window has gone ahead of, and that have yet to come.
+fn awaited_marks<'a>(env: &'a Environment, it: &'a Transaction) -> impl Iterator<Item = SiteId> {
+    let partners = it.window.iter().flat_map(|window| window.ahead_of(env.pending.frontier.clock(Lane::Late)));
+    partners.copied().filter(|&site| !has_mark(env, site))
+}
+
+fn has_mark(env: &Environment, site: SiteId) -> bool {
+    env.pending.frontier.promises(site).marks.late >= env.pending.frontier.clock(Lane::Late)
 }

@@ -14,6 +14,7 @@ use super::costs::{Delays, Workload};
 use super::foresight::Foresight;
 use super::sampler::LISTED_MAX;
 use super::steadiness::Steadiness;
+use super::stretch::Stretch;
 use crate::context::Context;
 use crate::site::Frontier;
 
@@ -40,6 +41,7 @@ pub(in crate::leader) struct Decider {
     workload: Workload,
     evidence: Evidence,
     steadiness: Steadiness,
+    stretch: Stretch,
     look_at: Moment,
     /// What the period of the tides is, or would be with one lane.
     period: Duration,
@@ -58,6 +60,7 @@ impl Decider {
             workload,
             evidence: Evidence::default(),
             steadiness: Steadiness::default(),
+            stretch: Stretch::default(),
             look_at: Moment(0),
             period: Duration::ZERO,
             proposed: None,
@@ -72,6 +75,7 @@ impl Decider {
 
     pub fn hear(&mut self, now: Moment, traffic: Traffic, awaiting: &Awaiting) {
         self.steadiness.hear(now, &traffic, &awaiting.unawaited);
+        self.stretch.hear(traffic.stretches_needed.unwrap_or_default());
         let Traffic { shapes, needs, changes, .. } = traffic;
         // What came before the first writer that reads another site's rows was probably the loading of the tables.
         if !self.workload.has_remote_reads() && shapes.keys().any(|shape| !shape.remote_reads.is_empty()) {
@@ -137,6 +141,7 @@ impl Decider {
             }
         }
         self.fade();
+        current.stretch = Some(self.stretch.look(current.stretch())).filter(|&steps| steps > 0);
         current.sampled =
             Some(self.evidence.judge(&current, &awaiting.by_catalog)).filter(|verdicts| !verdicts.is_empty());
         let current = self.with_steady(now, current, frontier, awaiting);

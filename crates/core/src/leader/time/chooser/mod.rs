@@ -7,6 +7,7 @@
 //! change what they use. So each leader samples its commits ([`sampler`]), and once a second sends the counts to the first
 //! site in the order that answers ([`reporting`]). That one adds them up, works out how long writers would wait under each choice
 //! ([`costs`]), and decides ([`decider`]). The choice spreads from site to site in their pings, and nothing waits for it.
+//! It also says how long the late lane's phases are ([`stretch`]).
 
 pub(in crate::leader) mod awaiting;
 mod costs;
@@ -15,3 +16,4 @@ mod foresight;
 pub(in crate::leader) mod reporting;
 pub(in crate::leader) mod sampler;
 mod steadiness;
+pub(in crate::leader) mod stretch;

@@ -99,6 +99,13 @@ impl Sampler {
         (!traffic.shapes.is_empty()).then_some(traffic)
     }
 
+    /// A block has needed its phase to be so many steps longer. One that no stretch would save does not count.
+    pub fn note_stretch_needed(&mut self, steps: u64) {
+        if let Some(count) = self.traffic.stretches_needed.get_or_insert_default().get_mut(steps as usize) {
+            *count = count.saturating_add(1);
+        }
+    }
+
     fn note_reads(&mut self, ran: &Ran, shape: &mut Shape) {
         let (placement, site) = (self.context.placement(), self.context.site);
         // By table and pattern: the first other writer, and the rest of what is known.

@@ -153,13 +153,14 @@ impl LateClock {
     }
 
     /// The event that moves the clock or the summary mark, if either should move now. `wanted` is the earliest tick that
-    /// any transaction would like the clock to be at. `is_held` is asked before each step, and may forbid it.
+    /// any transaction would like the clock to be at. `is_held` is asked before each step, and may forbid it. `may_be_late` says whether the
+    /// turns at its stop may keep it from the next.
     pub fn advance(
         &mut self,
         now: Moment,
         time: Tick,
         frontier: &Frontier,
-        turns: &Turns,
+        (turns, may_be_late): (&Turns, impl FnOnce() -> bool),
         wanted: Tick,
         is_held: impl FnOnce(Tick) -> bool,
     ) -> Option<Event> {
@@ -168,7 +169,8 @@ impl LateClock {
         let reachable = self.target.min(marks.early);
         let is_standing = turns.is_due_at(clock)
             && now.since(self.stand_at(now, clock)) < self.context.tuning.clocks.hold_max
-            && reachable.since(clock) < self.context.tuning.clocks.hold_max;
+            && reachable.since(clock) < self.context.tuning.clocks.hold_max
+            && (reachable < self.next_stop(clock) || may_be_late());
         let target = if is_standing { clock } else { turns.bound(time, clock, reachable) };
         let is_step_due = self.step_around(clock).1 < target.min(self.phases.keeping_time(self.step_time(time)));
         let is_worth_it = is_step_due || target >= wanted.min(self.first_awaited());

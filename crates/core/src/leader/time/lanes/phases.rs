@@ -16,6 +16,7 @@
 //! the order once, and never back up.
 //!
 //! From format 12 on, the late lane's stops have [an order of their own](tidemark_base::Plan::stops), with the busy sites in the middle.
+//! While blocks need longer windows, its phases are [stretched](crate::leader::time::chooser::stretch).
 //!
 //! The early lane's phases begin a few milliseconds before the late lane's. An early answer waits until every late clock has passed
 //! its commit, and late clocks that stand at their stops would otherwise do that only a whole phase later.
@@ -82,6 +83,17 @@ impl Phases {
     /// With the sites' stops at these [places](late_places).
     pub fn with_places(self, context: &Context, places: &[usize]) -> Self {
         Self { index: places[context.placement().index(context.site)], ..self }
+    }
+
+    /// With each phase this many `steps` longer than the links call for.
+    pub fn stretched(self, context: &Context, steps: u8) -> Self {
+        Self { length: Self::new(context).length + u64::from(steps) * self.step, ..self }
+    }
+
+    /// By how many steps a phase must be stretched to last for `span`.
+    pub fn stretch_for(context: &Context, span: Duration) -> u64 {
+        let Self { length, step, .. } = Self::new(context);
+        (span.as_micros() as u64).saturating_sub(length).div_ceil(step)
     }
 
     /// For turns that last `reach`. Two sites that took theirs sooner after each other's would fall ever further behind.

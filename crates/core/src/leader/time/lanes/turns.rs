@@ -63,8 +63,8 @@ impl Turns {
     }
 
     /// The turns that have been given stay at their ticks.
-    pub fn move_stops(&mut self, places: Vec<usize>) {
-        (self.phases, self.places) = (self.phases.with_places(&self.context, &places), places);
+    pub fn move_stops(&mut self, phases: Phases, places: Vec<usize>) {
+        (self.phases, self.places) = (phases, places);
     }
 
     /// Gives a transaction a `turn`, unless it has one that will do, and returns it.
