@@ -19,7 +19,9 @@ impl Consensus {
     pub fn tick(&mut self, now: Moment) -> Result<(), DiskError> {
         self.now = now;
         self.recover(now)?;
-        let may_campaign = self.may_stand() && !self.is_leaving;
+        // One that is leaving lets the others stand first. But its log may be the only one that they can vote for.
+        let is_needed = self.raft.raft.election_elapsed >= 2 * self.raft.raft.election_timeout();
+        let may_campaign = self.may_stand() && (!self.is_leaving || is_needed);
         #[cfg(debug_assertions)]
         let may_campaign =
             may_campaign && !(crate::Mistake::WaitForSuccessorWhenDamaged.is_planted() && self.store.offers.is_none());
