@@ -18,7 +18,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One group row, written from four ports](hot-group-rows.md)
 - [Making the retry of a block win](retries.md)
 - [Why bookings in blocks collapse at peak](blocks-at-peak.md)
-- [Windows: a hot block waits before it reads](windows.md)
+- [Windows: a hot block waits before it reads](windows.md), and [why they tipped over](windows-under-strain.md)
 - [Counters: a busy number outside the serial order](counters.md)
 - [What a statement in a block costs](a-statement-in-a-block.md)
 - [The door: overload waits before it begins](the-door.md)

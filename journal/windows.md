@@ -94,6 +94,8 @@ every copy, and a busy column that awaits no sell-out. The second needs a fast c
 
 ## Next
 
+[The second and third are built](windows-under-strain.md).
+
 1. **CPU.** A block costs about 1,000 µs for each transaction of the mix, and needs about 800 to leave the machine a fifth idle. Windows' own part is a request, a second run of the first statement, and for a crowded row a replay at both the leader and the node.
 2. **Let the phase follow the load.** On the saturated slice a phase of 120 ms did 1,015 bookings a second against 885 and 835, and only three voyages had any refused. That is one run. The chooser would have to move all sites together.
 3. **Give the pass just before the mark is due,** so that the first four statements overlap the link. That adds about 8 ms to every window, and takes as much off the median.

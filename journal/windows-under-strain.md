@@ -1,0 +1,58 @@
+# Why windows tipped over, and what holds them up
+
+**The problem.** With [windows](windows.md), `orm` held at 15,000 a second and had 28 to 40% refused at 25,000. We blamed the CPU. But it also had 25 to 33% refused on 14 machines that were a third busy, of which
+two or three had noisy neighbours. And on 32 cores it was as bad at 20,000, with a quarter of the machine idle.
+
+## How we knew
+
+A trace of each pass and each step of the late clock, on 32 cores, showed stops that were reached 48 ms late at the median, and a quarter of the passes missing their window. There are three loops.
+
+1. **Lateness spreads.** A site stood at its stop for the last of its partners' marks, and then held the clock for 10 ms. Each missed COMMIT made it stand again at the next turn. So every site ran as late as the worst.
+2. **Work comes in bursts.** All eleven statements of every block ran between a mark and the end of the phase, and the cores had little to do before.
+3. **A missed block was no longer counted.** It gave its pass up and ran on, beside the next window's 24.
+
+`crates/simulator/examples/blocks.rs` now shows each alone. `--statement-us` and `--cores` make statements queue, and `--stalling` pauses whole ports for a third of the time. The runs below have seven ports of `dense`
+(CNSHA, SGSIN, KRPUS, NLRTM, AEJEA, USLAX and BRSSZ), about 4,100 bookings and one seed. Near the edge a run either holds or tips, so only large differences count. They are of trial builds, with a switch for each part.
+
+## What each change gains
+
+| change | setting | without: p50/p90 in ms, refused | with |
+| --- | --- | --- | --- |
+| **A head start.** The pass comes before the mark, by 1.5 times what the statements take that need no window. | 83% of the cores | 366/2,703, 364 | 215/309, 2 |
+| **A limit that falls** while blocks both miss and queue (`windows/throttle.rs`) | 94%, a sync of 4 ms | never, 2,355 | 1,001/never, 1,519 |
+| **Phases that stretch** by one step, beside that limit | the same | 1,001/never, 1,519; 855 beyond the first three voyages | 747/never, 938; 219 |
+| The same, chosen by the sites (`chooser/stretch.rs`) | two ports stall | 253/658, 44 | 271/399, none |
+| **No standing for late marks,** for a block's first 600 ms, with the head start | two ports stall, no stretch | 405/never, 430 | 253/658, 44 |
+| The same alone, where phases stretch | two ports stall | 277/410, none | 271/399, none |
+| **A hot row's turns are laid out in time**, and not just counted | 96% | 268/1,100, 207 | 249/750, 132 |
+
+The last was the other way round in two later pairs of runs, under phases that had stretched too far (134 against 354, and 1,469 against 1,923), and even in a third. So it is not proved.
+
+These were not timed alone:
+
+- A second try always gets a window, ahead of its row's line. It used to ask for a lease unless it had missed one.
+- A block whose window closed while it stood in line learns at its next turn that it has lost, without standing in line again.
+- A row counts as crowded by the blocks that windows have closed on. The old count of 24 that wait is reached by any row with 100 bookings a second.
+- A grant is hurried whenever another block is after the row.
+
+## What failed
+
+- **A head start alone, on 32 cores.** It refused 12,333 against 12,020. Without standing for marks, it refused 16,954: more blocks missed, and their COMMITs still made the clocks stand. Four cores had shown neither, since seven ports have few slow ones.
+- **The first head start missed 45% of its windows.** A request's kept run had left out the marks, and was used again at the next stop. The entry that brings a mark must also be hurried to the waiting nodes, since it has no answer for them.
+- **Stretching for blocks that queue.** Longer phases bring larger bursts, so a hot row's turn went from 9 to 16 ms, and the stretch kept itself going: 337 refused against 36. So a block's time counts only up to what it takes without queueing.
+- **A limit that goes by delay alone.** It nearly ended the retries (17 against 379), but left cores idle, and refused 209 cold bookings at the busiest nodes where there had been 5.
+- **No gain:** counting the hold from when the stop was due; letting last tries go ahead of passes; allowing for a late site's longer window; exempting hot rows from the limit; keeping out every block that cannot end in time.
+
+## What stands in the way
+
+- **The hot row.** A turn is four round trips and a sync: 7 to 9 ms on real nodes with 85% of four cores in use, and 13 to 17 on 32. The hottest row needs under 7. Showing the next block a value that is not yet synced would save the sync,
+  but [that showed commits that were lost](bugs/for_update_shows_commit_that_is_lost.md), so it stays out. What is left is to serve the row's holder before other statements.
+- **A full machine still refuses far more than its excess:** a quarter of the bookings at 94%. A refusal costs three statements, and a lost try ten.
+- **Last tries starve each other.** After one has held the clock, none may for four times as long, even one that would end in time. When clients suddenly slow down, that backlog takes seconds to drain.
+- **Bookings that read a stalling port's hot row** can still be refused: 29 to 34 of about 300 in `hot_sessions/windows.rs`. Others are not.
+
+Not built: asking about the row and not the site, which by our estimate takes 55 ms off the median and nothing off the refusals; a shorter fence for `mixed`; and deleting sparing, second tries' leases, `RowUses` and the approaches, which blocks without a partner still need.
+
+## Checks
+
+A pass that is given ahead has had its partners' word like any other, and `hot_sessions/windows.rs` catches the planted mistake `HeadStartWithoutQuestion`. Nothing else here bears on what is read: it only moves ticks and waits.
