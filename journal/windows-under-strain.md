@@ -19,33 +19,47 @@ A trace of each pass and each step of the late clock, on 32 cores, showed stops 
 | change | setting | without: p50/p90 in ms, refused | with |
 | --- | --- | --- | --- |
 | **A head start.** The pass comes before the mark, by 1.5 times what the statements take that need no window. | 83% of the cores | 366/2,703, 364 | 215/309, 2 |
-| **A limit that falls** while blocks both miss and queue (`windows/throttle.rs`) | 94%, a sync of 4 ms | never, 2,355 | 1,001/never, 1,519 |
-| **Phases that stretch** by one step, beside that limit | the same | 1,001/never, 1,519; 855 beyond the first three voyages | 747/never, 938; 219 |
+| **Phases that stretch** by two steps | 94%, a sync of 4 ms | never, 2,355; 1,263 beyond the first three voyages | 855/never, 1,214; 391 |
 | The same, chosen by the sites (`chooser/stretch.rs`) | two ports stall | 253/658, 44 | 271/399, none |
 | **No standing for late marks,** for a block's first 600 ms, with the head start | two ports stall, no stretch | 405/never, 430 | 253/658, 44 |
 | The same alone, where phases stretch | two ports stall | 277/410, none | 271/399, none |
-| **A hot row's turns are laid out in time**, and not just counted | 96% | 268/1,100, 207 | 249/750, 132 |
-
-The last was the other way round in two later pairs of runs, under phases that had stretched too far (134 against 354, and 1,469 against 1,923), and even in a third. So it is not proved.
 
 These were not timed alone:
 
+- A block that has missed its window counts among its node's passes, now 32, until its COMMIT.
 - A second try always gets a window, ahead of its row's line. It used to ask for a lease unless it had missed one.
 - A block whose window closed while it stood in line learns at its next turn that it has lost, without standing in line again.
 - A row counts as crowded by the blocks that windows have closed on. The old count of 24 that wait is reached by any row with 100 bookings a second.
 - A grant is hurried whenever another block is after the row.
 
+## On 32 cores
+
+Single runs of `orm` on `dense`, of 6 s each. The second build still had the two parts that head the next list, and its host was noisy in some other runs of that batch. The invariants held.
+
+| | bookings done a second | refused | retries | stops late by, p50/p90 | passes missed | copies' age, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 25,000, before | 4,960 | 12,020 | 6,376 | 48/123 ms | 29% | 403 ms |
+| 25,000, after | 4,352 | 15,701 | 2,153 | 10/34 | 7% | 271 |
+| 20,000, a head start alone | 4,247 | 7,817 | 5,245 | 53/129 | 26% | 358 |
+| 20,000, after | 4,950 | 3,913 | 1,455 | 0/11 | 2% | 235 |
+| 15,000, after, clients pause 2 ms | 3,420 | 4,613, of which 2,132 on the first voyage | 1,772 | 10/31 | 5% | 266 |
+
+So the lateness no longer feeds itself, but **the targets are missed**.
+
 ## What failed
 
+- **A limit on a node's passes that falls** while blocks both miss and queue. In the simulator at 94% it cut the refusals from 2,355 to 1,519, but beside stretched phases only from 1,214 to 1,132. On 32 cores it fell to 16 while a fifth of the machine was idle,
+  and to 8 without the stretch, which left 2,081 bookings a second. Most of a block's time there is not its own node's queue, so letting fewer in cures nothing. It is in the history.
+- **Laying a hot row's turns out in time,** instead of counting them. It won one pair of runs (132 refused against 207), lost two (354 against 134, and 1,923 against 1,469), and drew one. It is in the history too.
 - **A head start alone, on 32 cores.** It refused 12,333 against 12,020. Without standing for marks, it refused 16,954: more blocks missed, and their COMMITs still made the clocks stand. Four cores had shown neither, since seven ports have few slow ones.
 - **The first head start missed 45% of its windows.** A request's kept run had left out the marks, and was used again at the next stop. The entry that brings a mark must also be hurried to the waiting nodes, since it has no answer for them.
 - **Stretching for blocks that queue.** Longer phases bring larger bursts, so a hot row's turn went from 9 to 16 ms, and the stretch kept itself going: 337 refused against 36. So a block's time counts only up to what it takes without queueing.
-- **A limit that goes by delay alone.** It nearly ended the retries (17 against 379), but left cores idle, and refused 209 cold bookings at the busiest nodes where there had been 5.
+- **That limit, by delay alone.** It nearly ended the retries (17 against 379), but left cores idle, and refused 209 cold bookings at the busiest nodes where there had been 5.
 - **No gain:** counting the hold from when the stop was due; letting last tries go ahead of passes; allowing for a late site's longer window; exempting hot rows from the limit; keeping out every block that cannot end in time.
 
 ## What stands in the way
 
-- **The hot row.** A turn is four round trips and a sync: 7 to 9 ms on real nodes with 85% of four cores in use, and 13 to 17 on 32. The hottest row needs under 7. Showing the next block a value that is not yet synced would save the sync,
+- **The hot row.** A turn is four round trips and a sync: 7 to 9 ms on real nodes with 85% of four cores in use, and 12 to 17 on 32. The hottest row needs under 7. Showing the next block a value that is not yet synced would save the sync,
   but [that showed commits that were lost](bugs/for_update_shows_commit_that_is_lost.md), so it stays out. What is left is to serve the row's holder before other statements.
 - **A full machine still refuses far more than its excess:** a quarter of the bookings at 94%. A refusal costs three statements, and a lost try ten.
 - **Last tries starve each other.** After one has held the clock, none may for four times as long, even one that would end in time. When clients suddenly slow down, that backlog takes seconds to drain.

@@ -10,23 +10,19 @@
 //! - If its first statements need no window, it gets the pass *ahead* of the marks, and runs those while the marks are on their way.
 //!   It then waits at its own node. The site's plain writers are kept off its rows only once the window is open.
 //!
-//! Only a few have passes at once, for each row and [at each node](throttle), and none gets one that would not end in time. The rest
+//! Only a few have passes at once, for each row and at each node, and none gets one that would not end in time. The rest
 //! have read nothing, so a window that closes wastes no work. If they keep finding no room, they are refused.
 //!
 //! This only delays and refuses. The replay at COMMIT and the three rules decide as for any other block.
-
-mod throttle;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::promises::Sites;
 
-use self::throttle::Throttle;
 use super::transaction::{Transaction, WindowWanted};
 use super::waiting::{Blocker, Waiting};
 use crate::LockerId;
@@ -36,6 +32,10 @@ use crate::context::Context;
 const PASSES_FOR_ROW_MAX: usize = 4;
 /// This many more may be retries, which thus go ahead of those that wait.
 const PASSES_FOR_RETRIES: usize = 2;
+/// A node's blocks share its threads. With more, each would only take longer, and all would miss the window together.
+const PASSES_AT_NODE_MAX: usize = 32;
+/// A block that takes longer has queued for the rest of the time, unless all clients are slow.
+const QUEUED_FROM: Duration = Duration::from_millis(30);
 /// A block goes ahead of its marks by this many times what its first statements should take. It is cheaper to be early.
 const HEAD_START: f32 = 1.5;
 /// A block that has waited this long is refused, so that it hears within a second...
@@ -52,9 +52,6 @@ pub(in crate::leader) struct Windows {
     /// None of these is empty.
     rows: BTreeMap<Bytes, Crowd>,
     nodes: BTreeMap<u8, Crowd>,
-    throttle: Throttle,
-    /// How many blocks have had their rows from the start, in this window.
-    whole_passes: usize,
     /// From a pass to its COMMIT, and from a deferred row's grant to the same.
     block_time: Estimate,
     row_time: Estimate,
@@ -84,7 +81,7 @@ pub(in crate::leader) struct Opened {
 
 /// How a block is let in.
 pub(in crate::leader) struct Entry {
-    pub opening: Opening,
+    pub clock: Tick,
     pub has_rows: bool,
     /// The partners whose marks have yet to come.
     pub awaited: Sites,
@@ -94,8 +91,6 @@ struct Pass {
     member: u8,
     rows: Vec<Bytes>,
     stage: Stage,
-    /// When it was expected to come to its rows.
-    ready_at: Moment,
     /// Its stop, if it had been waiting for that and for no row. Its COMMIT then shows how long a phase must be.
     gauge: Option<Tick>,
 }
@@ -124,22 +119,8 @@ struct Estimate(Duration);
 impl Windows {
     pub fn new(context: Arc<Context>) -> Self {
         let (block_time, row_time) = (Estimate(Duration::from_millis(10)), Estimate(Duration::from_millis(4)));
-        let (passes, stragglers, rows, nodes, whole_passes, quickest, starts, ahead) = Default::default();
-        let throttle = Throttle::new();
-        Self {
-            context,
-            passes,
-            stragglers,
-            rows,
-            nodes,
-            throttle,
-            whole_passes,
-            block_time,
-            row_time,
-            quickest,
-            starts,
-            ahead,
-        }
+        let (passes, stragglers, rows, nodes, quickest, starts, ahead) = Default::default();
+        Self { context, passes, stragglers, rows, nodes, block_time, row_time, quickest, starts, ahead }
     }
 
     /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`].
@@ -186,10 +167,10 @@ impl Windows {
     }
 
     /// For one that has been held back before: what it must wait for, if that is known without a run.
-    pub fn known_wait(&mut self, now: Moment, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
+    pub fn known_wait(&mut self, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
         let window = it.window.as_mut()?;
         if window.held_back_at? == opening.clock {
-            return self.blocker(now, it, opening);
+            return self.blocker(it, opening);
         }
         window.held_back_at = None;
         if !std::mem::replace(&mut window.is_left_behind, true) {
@@ -211,20 +192,17 @@ impl Windows {
     }
 
     /// What a request must still wait for, whose window is open or about to be.
-    pub fn blocker(&mut self, now: Moment, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
+    pub fn blocker(&self, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
         let (window, clock) = (it.window.as_mut()?, opening.clock);
         let rivals = self.crowds_for(&window.rows).map(|crowd| crowd.inside).max().unwrap_or(0);
         let (has_waited, alone) = (it.began <= clock, self.time_alone(window, opening));
-        let ends_in = || match rivals {
-            0 => alone,
-            _ => self.rows_free_at(now, &window.rows, now + alone.saturating_sub(self.row_time.0)).since(now),
-        };
+        let ends_in = alone.max(self.row_time.0 * (rivals as u32 + 1));
         // No other window would give it longer, so a slow client and a far partner get their chance too.
         let has_all_of_it = rivals == 0 && has_waited && window.held_back_at != Some(clock);
         let has_row = rivals < PASSES_FOR_ROW_MAX + if window.is_retry { PASSES_FOR_RETRIES } else { 0 };
-        let fits = has_row && (has_all_of_it || ends_in() <= opening.closes_in);
+        let fits = has_row && (has_all_of_it || ends_in <= opening.closes_in);
         window.is_gauge &= rivals == 0;
-        if fits && self.throttle.admits(self.nodes[&it.origin.member].inside) {
+        if fits && self.nodes[&it.origin.member].inside < PASSES_AT_NODE_MAX {
             window.is_gauge &= has_waited && window.held_back_at != Some(clock);
             return None;
         }
@@ -251,13 +229,11 @@ impl Windows {
     pub fn give_pass(&mut self, now: Moment, member: u8, window: &WindowWanted, entry: Entry, waiting: &mut Waiting) {
         self.end_pass(window.locker, waiting);
         self.count(member, &window.rows, |crowd| crowd.inside += 1);
-        self.whole_passes += usize::from(entry.has_rows);
         let pass = Pass {
             member,
             rows: window.rows.clone(),
             stage: if entry.has_rows { Stage::Whole(now) } else { Stage::Approaching },
-            ready_at: now + self.time_alone(window, entry.opening).saturating_sub(self.row_time.0),
-            gauge: (window.is_gauge && entry.has_rows).then_some(entry.opening.clock),
+            gauge: (window.is_gauge && entry.has_rows).then_some(entry.clock),
         };
         if !entry.awaited.is_empty() {
             self.ahead.push((window.locker, entry.awaited, self.block_time.0.mul_f32(window.prelude)));
@@ -293,7 +269,7 @@ impl Windows {
         match *self.passes.get(&locker).or_else(|| self.stragglers.get(&locker))? {
             Pass { gauge: Some(stop), stage: Stage::Whole(since), .. } => {
                 self.quickest = self.quickest.min(now.since(since));
-                Some((stop, now.since(since).saturating_sub(self.throttle.congested_from().max(self.quickest * 3 / 2))))
+                Some((stop, now.since(since).saturating_sub(QUEUED_FROM.max(self.quickest * 3 / 2))))
             }
             _ => None,
         }
@@ -312,18 +288,12 @@ impl Windows {
         for pass in std::mem::take(&mut self.stragglers).into_values() {
             self.count(pass.member, &[], |crowd| crowd.inside -= 1);
         }
-        let mut whole_missed = 0;
         for (locker, mut pass) in std::mem::take(&mut self.passes) {
             match &mut pass.stage {
                 // Its marks are late, which is no slowness of its own.
                 Stage::Whole(since) if self.ahead.iter().any(|(other, ..)| *other == locker) => *since = now,
-                Stage::Whole(since) => {
-                    whole_missed += 1;
-                    // It says only that it takes longer than so far.
-                    if now.since(*since) > self.block_time.0 {
-                        self.block_time.note(now.since(*since));
-                    }
-                }
+                // It says only that it takes longer than so far.
+                Stage::Whole(since) if now.since(*since) > self.block_time.0 => self.block_time.note(now.since(*since)),
                 _ => {}
             }
             for row in std::mem::take(&mut pass.rows) {
@@ -331,7 +301,6 @@ impl Windows {
             }
             self.stragglers.insert(locker, pass);
         }
-        self.throttle.note_close(std::mem::take(&mut self.whole_passes), whole_missed, self.block_time.0);
         self.quickest = (self.quickest + self.quickest / 8 + Duration::from_millis(1)).min(self.block_time.0);
         self.starts.clear();
         self.ahead.clear();
@@ -342,19 +311,6 @@ impl Windows {
     /// How long a block will take from now if it waits for no row.
     fn time_alone(&self, window: &WindowWanted, opening: Opening) -> Duration {
         self.block_time.0.max(opening.opens_in + self.block_time.0.mul_f32(1.0 - window.prelude))
-    }
-
-    /// When the blocks that have passes for `rows` will have had their turns, with one more that is `ready_at` that moment.
-    fn rows_free_at(&self, now: Moment, rows: &[Bytes], ready_at: Moment) -> Moment {
-        let rivals = self.passes.values().filter(|pass| pass.rows.iter().any(|row| rows.contains(row)));
-        let starts = rivals.map(|pass| match pass.stage {
-            Stage::Whole(_) => pass.ready_at,
-            Stage::Approaching => pass.ready_at.max(now),
-            Stage::AtRows(since) => since,
-        });
-        let mut starts: SmallVec<[Moment; 8]> = starts.chain([ready_at]).collect();
-        starts.sort_unstable();
-        starts.into_iter().fold(Moment(0), |free, start| (free.max(start) + self.row_time.0).max(now))
     }
 
     fn crowds_for(&self, rows: &[Bytes]) -> impl Iterator<Item = &Crowd> {
