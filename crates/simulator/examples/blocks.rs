@@ -191,6 +191,11 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
             }
         }
     }
+    report(ports, waits_of_cold, &errors);
+    Ok(())
+}
+
+fn report(mut ports: Vec<Port>, mut waits_of_cold: Vec<Duration>, errors: &BTreeMap<String, u32>) {
     let mut all = Vec::from_iter(ports.iter().flat_map(|port| port.waits.clone()));
     println!("all: {}; errors {errors:?}", describe(&mut all));
     println!("beyond the first {HOT_VOYAGES} voyages: {}", describe(&mut waits_of_cold));
@@ -199,7 +204,6 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
         let [retries, statements] = [*retries, *statements].map(|count| count as f64 / waits.len() as f64);
         println!("{name}: {}; {retries:.2} retries and {statements:.1} statements each", describe(waits));
     }
-    Ok(())
 }
 
 fn describe(waits: &mut [Duration]) -> String {
