@@ -80,3 +80,9 @@ Its lag had a median of 0.2 s, and all six tables ended equal.
 
 A throwaway consumer also checked each change against its own copy, and that each transaction summed to zero, while three sites wrote groups' rows, large updates and `TRUNCATE`s through kills and partitions.
 It hung up at random, 90 times in two runs, with one lane and with two, and went on from within a tick 39 times. After 69,000 transactions and 900,000 changes it equalled its source.
+
+**At the peak's volume**, one node took 8,000 transactions of two changes a second from `pgbench` for 20 s, on the same three cores as its subscriber. The lag was 0.09 to 0.17 s, and 0.44 s as the load ended, and the counts and sums ended equal.
+The whole network at 25,000 a second has not been run with a subscriber. `subscriber.py --steady --rate 25000` does that.
+
+**What a consumer costs bookings is not settled.** At 2,000 a second on those three cores, one run each, their median was 2.4 and 3.2 ms with no consumer, 3.0 with an absent one, and 8.0 with a live `pg_recvlogical`.
+The cores were then nearly full, and that was before the two changes above. The share of local writes stayed the same.
