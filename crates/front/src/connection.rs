@@ -419,6 +419,9 @@ impl Host for Connection {
     }
 
     fn note_ran(&mut self, ran: &Ran) {
+        if ran.answers.last().is_some_and(|answer| answer.tag == tidemark_sql::Tag::CreateIndex) {
+            self.front.new_index.notify_one();
+        }
         self.ledger.end(&self.registration, ran, &self.front.registry.statements);
     }
 

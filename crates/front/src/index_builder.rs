@@ -32,27 +32,32 @@ const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const REFUSED_FOR_MAX: Duration = Duration::from_secs(10);
 const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3, $4)";
 
-/// Never returns.
-pub async fn build_indexes(backend: Arc<dyn Backend>) {
+/// Never returns. `new_index` tells it that one of this node's clients has just made an index.
+pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<tokio::sync::Notify>) {
     let (mut load, mut refused_since) = (Load::default(), BTreeMap::new());
     // The parts of which a step has run out of time, as one may with a costly rule. They go on a page at a time.
     let (mut slow, mut lookout) = (BTreeSet::new(), Lookout::default());
     loop {
-        next_look(LOOK_INTERVAL).await;
+        tokio::select! {
+            () = next_look(LOOK_INTERVAL) => {}
+            () = new_index.notified() => {}
+        }
         load.measure(&*backend);
         let parts = lookout.list(backend.view().as_deref(), || backend.list(unbuilt_indexes));
         refused_since.retain(|part, _| parts.contains(part));
         slow.retain(|part| parts.contains(part));
         for part in parts {
-            let ((index, owner), mut rows_built) = (&part, 0);
+            let ((index, owner), mut rows_built, mut has_asked) = (&part, 0, false);
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
             let obstacle = loop {
                 let pages = if slow.contains(&part) { 1 } else { load.pages().into() };
                 match step(&*backend, index, owner, rows_built, pages).await {
                     Ok(Some((rows, advanced))) => {
+                        // Its first count is a guess, and the statement that made the index may have built a page.
+                        let has_rival = !advanced && std::mem::replace(&mut has_asked, true);
                         rows_built = rows;
                         refused_since.remove(&part);
-                        sleep(if advanced { BUSY_PAUSE / load.pages() } else { 2 * LOOK_INTERVAL }).await;
+                        sleep(if has_rival { 2 * LOOK_INTERVAL } else { BUSY_PAUSE / load.pages() }).await;
                         load.measure(&*backend);
                     }
                     ended => break ended.err(),

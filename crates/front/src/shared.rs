@@ -46,6 +46,8 @@ pub struct Front {
     pub registry: Arc<Registry>,
     pub inquirer: Arc<Inquirer>,
     pub gate: Gate,
+    /// Wakes the builder of indexes.
+    pub new_index: Arc<tokio::sync::Notify>,
     pub coroutines: crate::coroutine::Coroutines,
     pub herald: crate::herald::Herald,
     pub accounts: Accounts,
@@ -100,6 +102,7 @@ impl Front {
             registry: config.connections.0.clone(),
             inquirer: Arc::new(Inquirer::new(config.connections.0.member)),
             gate: Gate::new(&config),
+            new_index: Arc::default(),
             coroutines: Default::default(),
             herald: Default::default(),
             accounts: Accounts::new(&config),

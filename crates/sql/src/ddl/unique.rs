@@ -13,7 +13,7 @@ use crate::catalog::{Catalog, Index, IndexForm, RowRule, Table};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, Progress, Stage};
 use crate::run::describe_entry;
-use crate::syntax::schema_tree::IndexDefinition;
+use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
 use crate::validation::{Finding, Validation, duplicated};
 
 /// How much of one owner's keys the statement itself compares. A validation does the rest.
@@ -98,15 +98,13 @@ fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn A
     Ok(complete)
 }
 
-/// Builds every part that this site writes, to its end.
+/// Builds every part that this site writes, to its end. All the rows have been compared, so no entry need look for a rival.
 fn build_here(table: &Table, index: &Index, owners: &[OwnerId], access: &mut dyn Access) -> Result {
+    let index = &Index { kind: IndexKind::Plain, ..index.clone() };
     for &owner in owners {
         let mut progress = Progress::default();
         while progress.stage == Stage::Building {
             indexing::build(table, index, owner, usize::MAX, &mut progress, access)?;
-            if let Some(values) = &progress.duplicate {
-                return Err(duplicated(&index.name, table, values).into());
-            }
         }
         if progress.stage == Stage::Failed {
             return Err(progress.error.unwrap_or_else(|| index.too_long()).into());
