@@ -2,7 +2,7 @@
 
 use tidemark_base::{Access, Stop};
 use tidemark_sql::Error;
-use tidemark_sql::claims::{self, Claiming, Taken};
+use tidemark_sql::claims::{self, Claiming, Taken, Upkeep};
 
 use crate::{Call, End, Program, Report};
 
@@ -40,6 +40,18 @@ impl Program {
             None => Claiming::Deciding { claimant: self.seed, taken: self.stays_open.map(|_| Taken::default()) },
         }
     }
+}
+
+/// For a program that commits. Its session may not yet have released the rows that a ROLLBACK TO has given up.
+#[inline]
+pub(crate) fn end(program: &Program, access: &mut dyn Access) -> Result<(), Error> {
+    if !program.has_claims_from(0) {
+        return Ok(());
+    }
+    let (mut all, kept) = (Taken::default(), program.claimed_rows());
+    program.calls.iter().filter_map(|call| call.taken.as_ref()).for_each(|taken| all.merge(taken));
+    claims::end(program.seed, &kept, access)?;
+    Upkeep::Release(program.seed, all.split_off_others(&kept)).apply(access)
 }
 
 /// For a program that stays open. If its new answers have taken rows, their claims become the run's only writes.

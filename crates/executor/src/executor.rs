@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_base::{Access, CatalogUses, Executor, Stop, Summary, TableId, Verdict};
 use tidemark_sql::setting::{COUNTERS, changed};
-use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory, claims, notifications};
+use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory, notifications};
 use tidemark_value::Context;
 
 use crate::audit::{Audit, Auditor};
@@ -195,7 +195,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
             let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
             zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))?;
-            claims::end(program.seed, &program.claimed_rows(), access)?;
+            crate::claims::end(program, access)?;
             if notifications::are_pending(access) {
                 notifications::publish(program.seed, program.process_id, access)?;
             }

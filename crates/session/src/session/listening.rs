@@ -111,7 +111,10 @@ impl<H: Host> Session<H> {
             let heard = match read {
                 Ok(heard) => heard.ok_or_else(missed)?,
                 // It was meant for no statement.
-                Err(error) if error == crate::errors::cancelled() => return Ok(()),
+                Err(error) if error == crate::errors::cancelled() => {
+                    self.host().take_cancel_request();
+                    return Ok(());
+                }
                 Err(error) => {
                     return Err(missed().with_detail(format!("Reading them failed: {}.", error.message)).into());
                 }

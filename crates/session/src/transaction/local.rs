@@ -219,6 +219,10 @@ impl Transaction {
             interactive.require_replay();
             return Progress::Done(LocalResult::MayBeOutOfDate);
         }
+        if report.needs_leader && self.demands.exactly_at.is_some() {
+            let error = SqlError::unsupported("NOTIFY under tidemark.at", "Notify in a transaction of its own.");
+            return Progress::Done(LocalResult::Failed(Cause::Error(error)));
+        }
         if may_leave && (self.has_written() || report.needs_leader) {
             return Progress::Done(LocalResult::NeedsLeader);
         }

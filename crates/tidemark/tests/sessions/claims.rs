@@ -61,7 +61,14 @@ fn each_form_of_query_skips_the_claimed_rows_and_claims_only_those_that_it_gives
 #[test]
 fn a_claim_ends_with_its_transaction_its_savepoint_or_its_connection() {
     let (_cluster, [mut wire, mut other]) = start_with("sites = { A = 1 }", ["A", "A"]);
-    for ending in ["COMMIT", "ROLLBACK", "SELECT 1 / 0", "ROLLBACK TO s", "SELECT tidemark.request_id('r'); COMMIT"] {
+    for ending in [
+        "COMMIT",
+        "ROLLBACK",
+        "SELECT 1 / 0",
+        "ROLLBACK TO s",
+        "ROLLBACK TO s; COMMIT",
+        "SELECT tidemark.request_id('r'); COMMIT",
+    ] {
         assert_eq!(wire.value(&format!("BEGIN; SAVEPOINT s; {NEXT}")), "1");
         assert_eq!((wire.value(NEXT), other.value(UNCLAIMED)), ("1".into(), "2345".into()));
         wire.query(ending).replies();

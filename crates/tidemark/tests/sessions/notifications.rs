@@ -46,6 +46,8 @@ fn listening_changes_at_commit_and_a_block_hears_nothing_before_its_end() {
     listener.check("DISCARD ALL", "DISCARD ALL; idle");
     listener.check("NOTIFY a", "NOTIFY; idle");
     listener.check("DO $$ BEGIN LISTEN a; END $$", "!0A000; idle");
+    let position = listener.value(POSITION);
+    listener.check(&format!("SET tidemark.at = '{position}'; NOTIFY a"), "SET; !0A000; idle");
 }
 
 #[test]
