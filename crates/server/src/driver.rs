@@ -16,7 +16,6 @@ use crate::background::BackgroundPool;
 use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
 use crate::load::{LoadMeter, Waits};
-use crate::machine_use::MachineUse;
 use crate::mailbox::{Event, Mailbox, NextTurn};
 use crate::peer::{Arrival, Injector, Network, Switchboard, Urgency};
 use crate::poller::Token;
@@ -84,7 +83,7 @@ struct Fetch {
 }
 
 impl Driver {
-    pub fn new(node: Node, services: Services, machine: Option<MachineUse>) -> Self {
+    pub fn new(node: Node, services: Services) -> Self {
         Self {
             node,
             services,
@@ -95,7 +94,7 @@ impl Driver {
             pulse_at: Moment(0),
             plan: None,
             format: Format::default(),
-            load: LoadMeter::new(clock::now(), machine),
+            load: LoadMeter::new(clock::now()),
             buffers: Buffers::default(),
         }
     }

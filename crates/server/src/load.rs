@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidemark_base::Moment;
 use tidemark_core::Load;
 
+use crate::core_share::allowed_cores;
 use crate::machine_use::MachineUse;
 
 /// Long enough that a tide's batch alone does not make the thread busy.
@@ -16,15 +17,13 @@ const BUSY_SHARES: [f32; 2] = [0.7, 0.45];
 const CROWDED_BUSY_SHARES: [f32; 2] = [0.9, 0.7];
 /// The same for how long tasks wait for a client thread. With cores to spare, that is a tenth of a millisecond.
 const CROWDED_WAITS: [Duration; 2] = [Duration::from_millis(2), Duration::from_micros(500)];
-/// A leader's cycle lasts this many times as long as its thread usually waits for a core. The slowest writes wait about that
-/// long for cores in any case. Longer cycles leave more cores free, so this settles. See `journal/cycles.md`.
-const WAITS_PER_CYCLE: u32 = 24;
+/// A leader's cycles grow from nothing to the longest between these shares of its machine's time. Longer cycles leave more of that free, so
+/// this settles. See `journal/cycles.md`.
+const MACHINE_SHARES: [f32; 2] = [0.72, 0.9];
+/// But none lasts longer than this many of its thread's waits for a core. Those are short if the machine is full of less urgent work.
+const WAITS_PER_CYCLE: u32 = 64;
 /// The shortest cycle that is worth beginning, and worth keeping.
 const CYCLES_MIN: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(5)];
-/// On a machine that several sites share, cycles grow from nothing to the longest between these shares of its time...
-const MACHINE_SHARES: [f32; 2] = [0.72, 0.9];
-/// ...if the thread waits for cores at all. It does not behind work that is less urgent.
-const WAIT_MIN: Duration = Duration::from_micros(60);
 /// Half a heartbeat. Longer ones would make other sites take this one's lines for slow.
 const CYCLE_MAX: Duration = Duration::from_millis(25);
 
@@ -40,13 +39,12 @@ pub struct LoadMeter {
     load: Load,
     began: Moment,
     asleep: Duration,
-    /// If other sites have nodes on the machine.
-    machine: Option<MachineUse>,
+    machine: MachineUse,
 }
 
 impl LoadMeter {
-    pub fn new(now: Moment, machine: Option<MachineUse>) -> Self {
-        Self { load: Load::default(), began: now, asleep: Duration::ZERO, machine }
+    pub fn new(now: Moment) -> Self {
+        Self { load: Load::default(), began: now, asleep: Duration::ZERO, machine: MachineUse::of(allowed_cores()) }
     }
 
     pub fn load(&self) -> Load {
@@ -62,8 +60,8 @@ impl LoadMeter {
         }
         let awake = length.saturating_sub(std::mem::take(&mut self.asleep));
         let waits = waits();
-        let machine = self.machine.as_mut().filter(|_| waits.of_core >= WAIT_MIN);
-        let machine_share = machine.map_or(0.0, |machine| machine.share(now));
+        let may_need_cycles = waits.of_core * WAITS_PER_CYCLE >= CYCLES_MIN[1];
+        let machine_share = if may_need_cycles { self.machine.share(now) } else { 0.0 };
         let shares = if self.load.is_crowded { CROWDED_BUSY_SHARES } else { BUSY_SHARES };
         let load = Load {
             is_thread_busy: awake >= length.mul_f32(shares[usize::from(self.load.is_thread_busy)]),
@@ -77,7 +75,7 @@ impl LoadMeter {
     fn cycle(&self, wait: Duration, machine_share: f32) -> Duration {
         let [low, high] = MACHINE_SHARES;
         let for_machine = CYCLE_MAX.mul_f32(((machine_share - low) / (high - low)).clamp(0.0, 1.0));
-        let cycle = Duration::from_millis((wait * WAITS_PER_CYCLE).max(for_machine).as_millis() as u64).min(CYCLE_MAX);
+        let cycle = Duration::from_millis((wait * WAITS_PER_CYCLE).min(for_machine).as_millis() as u64);
         if cycle >= CYCLES_MIN[usize::from(!self.load.cycle.is_zero())] { cycle } else { Duration::ZERO }
     }
 }
@@ -88,7 +86,7 @@ mod tests {
 
     #[test]
     fn it_follows_the_load_without_flapping() {
-        let (mut meter, mut now) = (LoadMeter::new(Moment(0), None), Moment(0));
+        let (mut meter, mut now) = (LoadMeter::new(Moment(0)), Moment(0));
         for (percent, wait_micros, expected) in
             [(60, 1000, false), (80, 3000, true), (75, 1000, true), (30, 100, false)]
         {
@@ -107,15 +105,13 @@ mod tests {
     }
 
     #[test]
-    fn cycles_grow_with_the_wait_for_a_core_and_end_later_than_they_began() {
-        let (mut meter, mut now) = (LoadMeter::new(Moment(0), None), Moment(0));
-        let cycles = [250, 400, 250, 800, 5000, 100].map(|micros| {
-            let since = now;
-            now = now + WINDOW;
-            let of_core = Duration::from_micros(micros);
-            meter.note_sleep(since, now, || Waits { of_clients: Duration::ZERO, of_core });
-            meter.load().cycle.as_millis()
+    fn cycles_need_both_a_full_machine_and_waits_for_cores_and_end_later_than_they_began() {
+        let mut meter = LoadMeter::new(Moment(0));
+        let cases = [(5000, 0.5), (50, 1.0), (110, 1.0), (5000, 0.811), (110, 1.0), (5000, 1.0), (5000, 0.74)];
+        let cycles = cases.map(|(micros, share)| {
+            meter.load.cycle = meter.cycle(Duration::from_micros(micros), share);
+            meter.load.cycle.as_millis()
         });
-        assert_eq!(cycles, [0, 9, 6, 19, 25, 0]);
+        assert_eq!(cycles, [0, 0, 0, 12, 7, 25, 0]);
     }
 }

@@ -1,15 +1,12 @@
-//! How full a machine is that several sites share.
+//! How full the machine is.
 //!
-//! There each leader must spare the CPU for the others' sake. Its own waits do not tell it when: Linux gives a core soon to a thread that
-//! mostly sleeps, and starves those of the busiest sites. See `journal/cycles.md`.
+//! A thread's own waits for a core do not tell that. On a full machine Linux soon gives one to a thread that mostly sleeps, and starves
+//! those of the busiest sites. On an idle one, a virtual core may be slow to wake. See `journal/cycles.md`.
 
 use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use tidemark_base::Moment;
-
-use crate::config::Config;
-use crate::core_share::allowed_cores;
 
 /// The kernel works out all of `/proc/stat` for each read, and counts in hundredths of a second.
 const INTERVAL: Duration = Duration::from_millis(400);
@@ -24,12 +21,7 @@ pub struct MachineUse {
 }
 
 impl MachineUse {
-    /// `None` unless other sites have nodes on this machine.
-    pub fn if_shared(config: &Config) -> Option<Self> {
-        (config.neighbourhood().loads.len() > 1).then(|| Self::of(allowed_cores()))
-    }
-
-    fn of(cores: Vec<usize>) -> Self {
+    pub fn of(cores: Vec<usize>) -> Self {
         Self { cores, last: None, share: 0.0 }
     }
 

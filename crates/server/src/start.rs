@@ -22,7 +22,6 @@ use crate::helm::Helm;
 use crate::hot_rows::HotRows;
 use crate::lifetime::Lifetime;
 use crate::listeners::Listeners;
-use crate::machine_use::MachineUse;
 use crate::mailbox::Mailbox;
 use crate::peer::{Injector, Network, Switchboard};
 use crate::poller::Poller;
@@ -134,7 +133,7 @@ impl Parts {
         let waiting_reads = services.writers.waiting_reads();
         let backup =
             Backup::start(config.clone(), mailbox.clone(), views.clone(), disk.folder().log(), &arguments.data_dir)?;
-        helm.start(Driver::new(node, services, MachineUse::if_shared(&config)))?;
+        helm.start(Driver::new(node, services))?;
 
         let admin = Admin {
             config: config.clone(),
