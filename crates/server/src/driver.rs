@@ -170,6 +170,7 @@ impl Driver {
         let recorder = &self.services.recorder;
         let waits = || Waits {
             of_clients: recorder.usual_client_wait(),
+            running: recorder.core_running(),
             of_core: if self.node.may_work_in_cycles() { recorder.usual_core_wait() } else { Duration::ZERO },
         };
         if let Some(load) = self.load.note_sleep(since, clock::now(), waits) {

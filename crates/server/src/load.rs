@@ -33,6 +33,8 @@ pub struct Waits {
     pub of_clients: Duration,
     /// ...and for the core thread to get a core. It is left at zero unless the node leads among many sites.
     pub of_core: Duration,
+    /// The share of the time for which it has had one.
+    pub running: f32,
 }
 
 pub struct LoadMeter {
@@ -63,10 +65,13 @@ impl LoadMeter {
         let may_need_cycles = waits.of_core * WAITS_PER_CYCLE >= CYCLES_MIN[1];
         let machine_share = if may_need_cycles { self.machine.share(now) } else { 0.0 };
         let shares = if self.load.is_crowded { CROWDED_BUSY_SHARES } else { BUSY_SHARES };
+        let cycle = self.cycle(waits.of_core, machine_share);
+        // In cycles it is mostly awake for want of a core, and help from other threads would only fill the machine further.
+        let is_only_starved = !cycle.is_zero() && waits.running < BUSY_SHARES[0];
         let load = Load {
-            is_thread_busy: awake >= length.mul_f32(shares[usize::from(self.load.is_thread_busy)]),
+            is_thread_busy: !is_only_starved && awake >= length.mul_f32(shares[usize::from(self.load.is_thread_busy)]),
             is_crowded: waits.of_clients >= CROWDED_WAITS[usize::from(self.load.is_crowded)],
-            cycle: self.cycle(waits.of_core, machine_share),
+            cycle,
         };
         self.began = now;
         (std::mem::replace(&mut self.load, load) != load).then_some(load)
@@ -95,6 +100,7 @@ mod tests {
             meter.note_sleep(since, now, || Waits {
                 of_clients: Duration::from_micros(wait_micros),
                 of_core: Duration::ZERO,
+                running: 0.0,
             });
             assert_eq!(
                 meter.load(),

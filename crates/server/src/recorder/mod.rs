@@ -146,6 +146,13 @@ impl Recorder {
         times.iter().map(|it| it.waiting).sum::<Duration>() / runs.max(1) as u32
     }
 
+    /// The share of the last quarter of a second for which the core thread has run.
+    pub fn core_running(&self) -> f32 {
+        let samples = self.samples.lock();
+        let sum = |part: fn(&Sample) -> Duration| samples.iter().rev().take(5).map(part).sum::<Duration>();
+        sum(|it| it.core.running).div_duration_f32(sum(|it| it.length).max(INTERVAL))
+    }
+
     fn take_pulse(&self) -> Pulse {
         let (latest, worst) = &mut *self.pulses.lock();
         worst.take().unwrap_or_else(|| latest.clone())
