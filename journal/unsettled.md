@@ -24,3 +24,5 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - Seed 980000684 at `6da57b33` is one more holder that never catches up, with [the same tiny packets](last-seeds.md). Of those 10,000 seeds, one other failed, [by the check's error](bugs/check_keeps_write_that_only_undone_copy_got.md).
 - With a fresh folder backup between two losses, `retire` says that nothing more of the first port is loaded, and suggests deleting rows that it has just loaded. An independent test saw it.
 - At `91cf2b43`, seed 990003169 (a holder never catches up) and `--mixed --unique` 990004857 (a block keeps losing) fail too. Neither was traced.
+- Among 100 ports, [a port whose machine was starved](pushed-to-the-limits.md#faults-at-peak) sent four times its usual packets while three others were cut off, and lost its quorum. They were not counted by kind; searches for detours are the guess.
+  Its nodes then logged that too few can vote, and advised starting the others, which had never stopped.
