@@ -65,3 +65,7 @@ Whether 14 calm machines would carry them is still open. But a design that needs
 | Who starts the drivers? | One `bench` that logs in elsewhere, or agents that take its orders; or **the same command on each machine**. | It needs no login and opens no port that runs anything. Only times and tallies cross, and a driver whose options differ is refused. |
 | Whose clock judges a stale plan? | Wall clocks under NTP; or **each driver's own, compared with the first's before and after the run**. | An exchange bounds the offset from both sides, so a booking that is called stale is so. The bounds were up to 7 ms apart here, and the report says so. |
 | What is merged? | Each port's quantiles; or **whole histograms**. | The median port had a p99 of 40 ms, and all bookings together 87. |
+
+## A later build
+
+Leaders now work in cycles while CPU is short, and the search for a lost port has changed. One machine cannot say whether those help or hurt where CPU is stolen, or whether the faults still leave the invariants whole at full size.
