@@ -328,8 +328,18 @@ impl Run<'_> {
             return Err(errors::parameter_types_changed().into());
         }
         let caller = Caller { plan, ..caller };
-        let tidemark_sql::Answer { description, rows, spool, cut, tag, notices, won, unvalidated, shown } =
-            self.execute(call, caller, context, access)?;
+        let tidemark_sql::Answer {
+            description,
+            rows,
+            spool,
+            cut,
+            tag,
+            notices,
+            won,
+            unvalidated,
+            shown,
+            has_locked_counter,
+        } = self.execute(call, caller, context, access)?;
         let last_values = draws.are_used().then(|| draws.end_statement(access)).flatten().map(Box::new);
         if let Some(clock) = context.clock_reached {
             access.scratch().set(Bytes::from_static(CLOCK), Some(clock.0.to_be_bytes().to_vec().into()));
@@ -365,7 +375,7 @@ impl Run<'_> {
             taken: draws.claiming.take_taken(),
             locks_rows,
             can_write,
-            is_fruitless: can_write && description.can_write,
+            is_fruitless: can_write && description.can_write && (description.can_change_rows || !has_locked_counter),
             is_lookup: description.is_lookup,
             can_change_rows: description.can_change_rows,
             counters_seen,
@@ -500,6 +510,7 @@ fn empty_answer() -> tidemark_sql::Answer {
         won: None,
         unvalidated,
         shown: None,
+        has_locked_counter: false,
     }
 }
 

@@ -76,6 +76,8 @@ pub struct Answer {
     pub unvalidated: Vec<Validation>,
     /// See [`crate::Caller::has_counters`].
     pub shown: Option<crate::counters::Shown>,
+    /// Whether `FOR UPDATE` has found a row that it does not queue for, since it shows that row's counter.
+    pub has_locked_counter: bool,
 }
 
 /// A row's key, and a value of its `_version`.

@@ -42,6 +42,8 @@ pub struct Counting<'run> {
     before: Option<&'run Shown>,
     /// What it shows now, if there may be a replay.
     pub shown: Option<Shown>,
+    /// See [`crate::Answer::has_locked_counter`].
+    pub has_locked_row: bool,
     rows: u32,
 }
 
@@ -62,7 +64,7 @@ type Comparisons = SmallVec<[(Comparison, Value); 1]>;
 
 impl<'run> Counting<'run> {
     pub fn new(before: Option<&'run Shown>, may_be_replayed: bool) -> Self {
-        Self { before, shown: may_be_replayed.then(Shown::default), rows: 0 }
+        Self { before, shown: may_be_replayed.then(Shown::default), has_locked_row: false, rows: 0 }
     }
 }
 
@@ -125,9 +127,12 @@ impl Machine<'_> {
         Ok(())
     }
 
-    /// Whether `FOR UPDATE` has any cause to queue for the rows of `scan`.
+    /// For a row that `FOR UPDATE` has found: whether it has any cause to queue for that.
     pub fn wants_rows(&mut self, scan: &Scan) -> Result<bool> {
-        Ok(!self.has_counters || !self.counters_of(&scan.table)?.iter().any(|it| scan.number(it.column).is_some()))
+        let shows_counter =
+            self.has_counters && self.counters_of(&scan.table)?.iter().any(|it| scan.number(it.column).is_some());
+        self.counting.iter_mut().for_each(|counting| counting.has_locked_row |= shows_counter);
+        Ok(!shows_counter)
     }
 
     /// Computes the `values` of an update from the numbers as shown, and makes true numbers of those that go to counters. It leaves

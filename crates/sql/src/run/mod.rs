@@ -306,6 +306,7 @@ pub fn run(
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
     let Machine { notices, unvalidated, spool, cut, counting, .. } = machine;
+    let has_locked_counter = counting.as_ref().is_some_and(|it| it.has_locked_row);
     let shown = counting.and_then(|it| it.shown).filter(|it| !it.is_empty());
     let spool = spool.map(|mut spool| spool.flush().map(|_| Arc::from(spool))).transpose()?;
     Ok(Answer {
@@ -318,6 +319,7 @@ pub fn run(
         won,
         unvalidated,
         shown,
+        has_locked_counter,
     })
 }
 

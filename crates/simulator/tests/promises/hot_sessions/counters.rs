@@ -260,6 +260,24 @@ fn for_update_keeps_nobody_waiting_and_a_request_id_is_used_once() {
     assert_eq!(desk.stored(), "46");
 }
 
+/// One that finds no row has changed nothing, so the leader must confirm that it has missed no commit.
+#[test]
+fn for_update_asks_the_leader_only_if_it_finds_no_row() {
+    let mut desk = Desk::start();
+    let mut took = |query: String| {
+        desk.check("BEGIN", "BEGIN");
+        let began = desk.it.cluster.now();
+        let replies = desk.it.ask(desk.own, &query);
+        let took = desk.it.cluster.now() - began;
+        desk.check("COMMIT", "COMMIT");
+        (replies, took)
+    };
+    let (_, local) = took(format!("SELECT free FROM sailings {FIRST}"));
+    assert_eq!(took(format!("SELECT free FROM sailings {FIRST} FOR UPDATE")), ("[50]; SELECT 1".into(), local));
+    let (replies, confirmed) = took(format!("SELECT free FROM sailings {FIRST} AND free > 50 FOR UPDATE"));
+    assert!(replies == "SELECT 0" && confirmed > local, "{replies} after {confirmed:?}");
+}
+
 #[test]
 fn what_cannot_be_a_counter_is_refused_and_so_is_a_setting_that_nobody_asked_for() {
     let mut desk = Desk::start();
