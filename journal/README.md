@@ -20,7 +20,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Why bookings in blocks collapse at peak](blocks-at-peak.md)
 - [Windows: a hot block waits before it reads](windows.md), and [why they tipped over](windows-under-strain.md)
 - [Counters: a busy number outside the serial order](counters.md)
-- [What a statement in a block costs](a-statement-in-a-block.md)
+- [What a statement in a block costs](a-statement-in-a-block.md), and [its floor and its layers](the-layers-of-a-statement.md)
 - [The door: overload waits before it begins](the-door.md)
 - [Overload, on one core](overload-on-one-core.md)
 - [A crowded row goes to the next block ahead of the log](handing-over-a-row.md)

@@ -39,6 +39,8 @@ and that collapse says that some shedding of blocks is still needed.
 
 ## To try next
 
+[The next attempt](the-layers-of-a-statement.md) has the counts, and what became of the guess about caches.
+
 1. Bound the blocks that a node has under way while its statements are slow, and refuse the rest at their first statement.
 2. The guided build, which saved 11 to 14% elsewhere. It has not been timed with counters.
 3. Answer `BEGIN` without entering the session's machinery, and share an answer's columns instead of copying them.
