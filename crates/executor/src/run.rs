@@ -290,6 +290,21 @@ impl Run<'_> {
         if !is_mending && access.placement().is_retired(access.site()) { Err(Stop::Retired) } else { Ok(()) }
     }
 
+    /// Refuses a `call` by its first word.
+    #[inline]
+    fn check_verb(self, call: &Call) -> Result<(), SqlError> {
+        // PostgreSQL refuses these even if they would change no row. The engine refuses a part of `tidemark each`, once it has judged it.
+        if call.read_only
+            && changed(call.settings.as_deref(), WRITE_OWNERS).is_none()
+            && let Some(verb) = call
+                .statement
+                .starts_with(&["INSERT", "UPDATE", "DELETE", "MERGE", "CREATE", "DROP", "ALTER", "TRUNCATE"])
+        {
+            return Err(errors::read_only(verb));
+        }
+        rights::check(&call.statement, self.rights)
+    }
+
     /// Adds its answer to the `tally`, if it succeeds.
     fn call(
         self,
@@ -301,16 +316,7 @@ impl Run<'_> {
         access: &mut dyn Access,
     ) -> Result<(), Error> {
         let Tally { answers, draws, .. } = tally;
-        // PostgreSQL refuses these even if they would change no row. The engine refuses a part of `tidemark each`, once it has judged it.
-        if call.read_only
-            && changed(call.settings.as_deref(), WRITE_OWNERS).is_none()
-            && let Some(verb) = call
-                .statement
-                .starts_with(&["INSERT", "UPDATE", "DELETE", "MERGE", "CREATE", "DROP", "ALTER", "TRUNCATE"])
-        {
-            return Err(errors::read_only(verb).into());
-        }
-        rights::check(&call.statement, self.rights)?;
+        self.check_verb(call)?;
         // Those of a call that failed, and whose writes were undone.
         take_changed_rows(access);
         self.engine.set_search_path(call.search_path(), context.session.user.as_deref(), access)?;
