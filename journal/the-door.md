@@ -1,3 +1,60 @@
 # The door: overload waits before it begins
 
-New blocks and writes wait at their node while the work that has begun is queueing. [The manual](../docs/overload.md) says what users see.
+**The problem.** Past its capacity a site refused cheap cancellations at the leader, and let every block in. The blocks then got slow, lost, retried and held the clocks,
+so copies fell over a second behind and other ports got `55T02`. Now new blocks and writes wait at their node while begun work is queueing. [The manual](../docs/overload.md) has the rules.
+
+**Where that leaves it.** Calls, blocks with counters and wide writes no longer collapse. Blocks that need windows are contained, but slow. [Bookings that conflict along a long chain of ports](tipping-over.md) miss their marks.
+
+## How we knew
+
+Four ports of `dense` with three nodes each on three cores, the driver on a fourth, and a line in the log for each sweep of the leader. Two queues hid from the old signs.
+
+- **The driver's.** Linux shares a full machine out by sessions, and `tidemark up` gives each node its own. All of `bench`'s workers together got one node's share. With a build running on the same cores they had 0.3 cores,
+  bookings took 5 s, and no server saw a queue. Each worker now has a session. We inferred this from the shares, and did not time the change by itself.
+- **The leader's.** It is seldom long. The leader waits for a core, takes in a hundred requests, and gets through them. So the sign is now how long it has gone without having nothing left to run.
+
+## Options
+
+| question | options | why this one |
+| --- | --- | --- |
+| Refuse or delay? | Refuse a share, as the client threads do; or **delay, and refuse only a lasting line**. | A refusal must wait out a burst of over a second, by which time the collapse has begun. A delay can start after 160 ms, and ends no client. |
+| What is limited? | The rate; or **the number under way**. | A number follows the site at once when it slows. A rate is corrected only after the queue has formed. |
+| Who measures the leader? | The node, by its writes' latency; or **the leader, in each answer**. | Latency also rises with a slow link or disk, where a limit only does harm. It costs nothing while all is well, since the field is absent. |
+| Where is a block refused? | At `BEGIN`; or **at its first statement**. | `BEGIN` would save two round trips. But a script that ignores the error would run the rest outside any transaction. |
+| One door or several? | **One for the site, and one for each kind that is to blame.** | With one, blocks that wait for windows and wide writes fill its places, and cancellations are refused for them. |
+
+## What each change gains
+
+One run each on that slice, with a surge of 6 s at every port. The host's speed varied by half between runs, so only large differences count. Times are in ms.
+
+| style and surge | build | done a second in the surge | a booking's median by then | `55T02` | cancellations refused | refusals took, p50 and p99 | refusals ended after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `orm --counters`, 12,000 | no door | 4,200 to 5,600 | 1,400 to 1,700 | 38 | 10,192 | 840; 2,941 | over 4 s |
+| | the site's door | **8,500 to 8,900** | **160 to 280** | 0 | 6,061 | **109; 744** | 1 s |
+| `function`, 24,000 | no door | 11,900 to 16,800 | 920 to 1,340 | 276 | 14,667 | 1,114; 1,890 | over 4 s |
+| | the site's door | 17,800 to 20,100 | 230 to 570 | 0 | 12,531 | 381; 1,114 | 1 s |
+| | and refusing a line that lasts | 16,600 to 18,600 | **120 to 220** | 0 | 14,781 | **116; 817** | 1 s |
+| `orm`, 8,000 | no door | 3,500 to 4,700 | 900 to 1,700 | 1,037 | 5,150 | 995; 8,270 | over 4 s |
+| | the site's door | 4,300 to 4,900 | 1,600 to 2,500 | 229 | 5,214 | 105; 4,016 | over 4 s |
+| | and the kind's, at four phases | 5,900 | 600 to 3,600 | 0 | **119** | 99; 1,350 | 2 s |
+| | at 2.4 phases | 6,000 to 6,300 | 480 to 1,900 | 0 | 180 | 96; 1,182 | 2 s |
+
+The kind's door has a price. On shared cores the cancellations and quotes that it saves take the bookings' CPU: 460 to 510 bookings a second over the run, where there were 640 to 680. Three phases were kept.
+
+`overloaded_site_gets_others_refused` had only `53T01` in three runs of three.
+
+@@BIG@@
+
+## What went wrong
+
+- **A sign that lapsed when no answer came.** An overloaded leader answers in clumps, so most ticks had none, and the limit grew. A sign now stands until the next.
+- **That made the batches of tides look like a queue,** and halved what `alliances` got done. Answers that waited for another site are now no sign for the site's door.
+- **Holding back all that waited over 500 ms for other sites.** See [tipping over](tipping-over.md).
+- **A hundred retries waited up to 5 s for the hottest row,** and outlasted the surge. Their line moved at 20 a second, but under 128 was never too long. At a strained site 32 now are.
+
+## What stands in the way
+
+- **The first second.** The door has no limit until it has seen a queue, so a surge gets 160 ms and an answer's delay for nothing. A standing limit would cure that, and delay harmless bursts.
+- **Retries go first,** so a block that keeps losing is never refused here. About one booking in a hundred still takes seconds in a surge.
+- **A client that is itself overloaded is no sign.** Its blocks get slow and lose, and the node cannot tell that from a client that is far away.
+- The leader's and the client threads' own shedding remain, for reads and for forwarded writes, and as a backstop.

@@ -5,7 +5,8 @@
 //! flapping link no gap. The detour ends once the link has answered for a while without a break.
 //!
 //! A search is dear, and begins well before a peer counts as unreachable. So a link that has often fallen quiet and come back by itself
-//! must be quiet for longer than it has lately been, and one on which the stream is arriving is not quiet at all.
+//! must be quiet for longer than it has lately been, if its round trips are unsteady too. One on which the stream is
+//! arriving is not quiet at all.
 //!
 //! The sender names the whole way, so relays keep nothing, and the rest of the node does not know of detours.
 //! In particular a site is unreachable just when its pings say so: looking for a detour puts off no refusal.
@@ -66,6 +67,8 @@ struct Link {
     round_trips: Range<Duration>,
     /// By how much the pings take longer than is usual and than the plan says of their way, if that is beyond doubt.
     excess: Duration,
+    /// The same, however little it is.
+    unrest: Duration,
     lapses: Budget,
 }
 
@@ -81,6 +84,7 @@ impl Default for Link {
             times,
             lull: Duration::ZERO,
             excess,
+            unrest: Duration::ZERO,
             gaps: Range::new(PROBATION),
             round_trips: Range::new(USUAL_AFTER),
             lapses: LAPSES,
@@ -107,6 +111,8 @@ impl Link {
     /// For how long it must be quiet to seem down.
     fn quiet(&self, now: Moment, timeouts: &Timeouts) -> Duration {
         let noise = if self.lapses.left(now) == 0 { self.gaps.most() * 3 / 2 } else { Duration::ZERO };
+        // Noise shows in the round trips too. Without that the gaps were cuts, and each would put the next search off further.
+        let noise = noise.min(timeouts.usual_quiet() + 4 * self.unrest);
         noise.max(timeouts.usual_quiet() + 2 * self.excess).min(2 * timeouts.silence + self.excess.min(ROUND_TRIP_MAX))
     }
 
@@ -224,6 +230,7 @@ impl Detours {
             let latest = measured(touch.site).inspect(|&it| link.round_trips.note(now, it)).unwrap_or_default();
             let usual = planned + link.round_trips.least().saturating_sub(direct());
             link.excess = if is_far_slower(latest, usual, Duration::ZERO) { latest - usual } else { Duration::ZERO };
+            link.unrest = latest.saturating_sub(usual);
             link.note_gaps(now, touch, self.context.tuning.timeouts.usual_quiet());
         }
         let changed =

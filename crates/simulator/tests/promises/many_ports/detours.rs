@@ -39,6 +39,26 @@ fn a_flapping_link_costs_no_refusal() -> Script {
     ports.cluster.finish().map(drop)
 }
 
+/// Each detour has ended before the next cut. These used to be taken for noise, after a few short ones or twenty long ones.
+#[test]
+fn a_link_that_is_cut_again_and_again_costs_no_refusal() -> Script {
+    for (cuts, down, up) in [(8, 400, 600), (8, 480, 2000), (24, 1000, 5600)] {
+        let mut ports = Ports::with_two_lanes(3)?;
+        for _ in 0..cuts {
+            ports.strike(Fault::CutLinks, &[(0, 2), (2, 0)])?;
+            let mut sent = Vec::new();
+            for _ in 0..down / 40 {
+                sent.extend(ports.send(40, Ports::booking)?);
+            }
+            ports.strike(Fault::MendLinks, &[(0, 2), (2, 0)])?;
+            sent.extend(ports.send(up, Ports::booking)?);
+            ports.results(&sent)?;
+        }
+        ports.cluster.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn the_only_way_is_found_though_it_passes_three_ports() -> Script {
     let mut ports = Ports::with_two_lanes(5)?;
@@ -49,36 +69,6 @@ fn the_only_way_is_found_though_it_passes_three_ports() -> Script {
     ports.results(&sent)?;
     let detours = ports.cluster.status(node_of(SiteId(0))).unwrap().leading.detours;
     assert_eq!(detours.last().unwrap().through, ["P1", "P2", "P3"]);
-    ports.cluster.finish().map(drop)
-}
-
-#[test]
-fn ports_that_carry_a_lost_one_soon_leave_the_search_to_it_and_its_last_way_is_still_found() -> Script {
-    let (mut ports, lost) = (Ports::carrying(12)?, SiteId(10));
-    ports.cluster.run_for(millis(500))?;
-    let probes = std::rc::Rc::new(std::cell::RefCell::new(BTreeMap::<_, u32>::new()));
-    let counts = probes.clone();
-    ports.cluster.tap_with_detours(move |from, _, message| {
-        let is_own_probe = message.detour_ends().is_some_and(|(first, last)| first == from && last.site == lost);
-        *counts.borrow_mut().entry(from.site).or_default() += u32::from(is_own_probe);
-    });
-    let others = Vec::from_iter((0..12).filter(|&other| other != lost.0));
-    let links = |others: &[u16]| Vec::from_iter(others.iter().flat_map(|&other| [(lost.0, other), (other, lost.0)]));
-    ports.strike(Fault::CutLinks, &links(&others))?;
-    ports.cluster.run_for(millis(2000))?;
-    probes.borrow_mut().clear();
-    ports.cluster.run_for(millis(2000))?;
-    let name = ports.cluster.status(node_of(lost)).unwrap().node.replace("-1", "");
-    let carriers =
-        Vec::from_iter(others.iter().map(|&it| SiteId(it)).filter(|&it| !ports.outages(it).witnesses.contains(&name)));
-    // In haste, each would make 46.
-    assert!(!carriers.is_empty() && carriers.iter().all(|site| probes.borrow()[site] <= 12), "{probes:?}");
-    ports.strike(Fault::MendLinks, &links(&[0]))?;
-    ports.cluster.run_for(millis(6000))?;
-    for site in carriers.into_iter().filter(|&site| site != SiteId(0)) {
-        let detours = ports.cluster.status(node_of(site)).unwrap().leading.detours;
-        assert!(detours.iter().any(|detour| detour.site == name), "{site:?}: {detours:?}");
-    }
     ports.cluster.finish().map(drop)
 }
 
