@@ -86,7 +86,7 @@ impl Policy {
     /// The answers of those that wait for other sites come in batches, and tell of what was let in several ticks ago.
     pub const SLOW: Self = Self {
         tick: Duration::from_millis(100),
-        one_in: 4,
+        one_in: 3,
         strained_ticks: 3,
         places_min: 8.0,
         shrinking: 0.92,

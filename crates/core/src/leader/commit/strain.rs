@@ -32,8 +32,9 @@ const FLOOD_ROWS: usize = 4000;
 const CROWD: usize = 96;
 /// Longer rounds get more done, so a wait may take up this much of the time after which it would be refused anyway.
 const WAIT_SHARE: f32 = 0.6;
-/// Blocks are different: those that miss their windows waste work. A window usually comes within this many phases.
-const WINDOW_PHASES: u32 = 3;
+/// Blocks are different: those that miss their windows waste work. A window comes within three phases, but a limit that low
+/// costs a fifth of the bookings.
+const WINDOW_PHASES: u32 = 5;
 /// They add up to this much to every round trip, which is no excuse.
 const BUSY_LEADERS_DELAY: Duration = Duration::from_millis(80);
 
