@@ -63,7 +63,7 @@ Real TCP, on three cores of a shared machine, with a debug build. One run each u
 
 Two more runs on 14 ports, with the invariants, refused nothing beside the slow port or the load. A return under `"carry"` took 3.3 s. At a round trip of 1.5 s, under 5% were refused from 11 to 12 s
 after the return, where the first run needed 13. A killed leader left a gap of 0.15 to 0.22 s, and 0.17 to 0.22 s before these changes. A link that was cut twice for a second refused nothing, as before.
-But after four such cuts, or just after the long line, it refused 3 to 23% of that port's bookings. A link with a history is searched later on purpose, but **the earlier program was not run that far.**
+But after four such cuts, or just after the long line, it refused 3 to 23% of that port's bookings. A link with a history is searched later on purpose, which [was a bug](bugs/repeated_cuts_are_taken_for_noise.md).
 
 Three idle ports, back with a round trip of 1.5 s: without the spacing, every write that began 12 s later committed, and with it every write from 8.5 to 9.5 s (three runs each).
 

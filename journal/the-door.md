@@ -39,18 +39,40 @@ One run each on that slice, with a surge of 6 s at every port. The host's speed 
 | | and the kind's, at four phases | 5,900 | 600 to 3,600 | 0 | **119** | 99; 1,350 | 2 s |
 | | at 2.4 phases | 6,000 to 6,300 | 480 to 1,900 | 0 | 180 | 96; 1,182 | 2 s |
 
-The kind's door has a price. On shared cores the cancellations and quotes that it saves take the bookings' CPU: 460 to 510 bookings a second over the run, where there were 640 to 680. Three phases were kept.
+**The kind's door has a price,** which a later build showed on a faster host. These are `orm` at 2,200 a second, over the whole run of 10 s. Five phases were kept.
+
+| a request for a window is too slow after | 2.5 times the load: bookings a second | 4 times: bookings a second | cancellations refused | copies' age, p99 |
+| --- | --- | --- | --- | --- |
+| 3 phases, for a quarter of the answers | 818 | | | |
+| **5, for a third** | | 916 | **786** | 534 |
+| 6, for half | 1,032 | 977 | 2,068 | 546 |
+| never | 1,038 | 952 | 3,104 | 756 |
 
 `overloaded_site_gets_others_refused` had only `53T01` in three runs of three.
 
-@@BIG@@
+## On 32 quiet cores
+
+`dense`, with a surge of 5 s at every port. One run each. `eb7c6e61` and `0e596524` are trials that are not in the history: the first had signs that lapsed, and the second is the door as it was first merged, with three phases.
+They ran in different batches, and the hosts may differ. **Five phases have not run there.**
+
+| style: its load, and the surge's | build | done a second in the surge | bookings a second, whole run | a booking's median in the surge | refusals took, p50 and p99 | `55T02` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `orm --counters`: 20,000; 50,000 | no door | 36,000 to 39,900 | 8,303 | 100 to 295 | 62; 2,343 | 285 |
+| | the first | 38,800 to 41,900 | 7,886 | 100 to 163 | 123; 987 | 0 |
+| | the second | 33,900 to 36,100 | 6,241 | 143 to 249 | 136; 940 | 0 |
+| `function`: 25,000; 100,000 | the first | 72,100 to 83,400 | 13,522 | 112 to 193 | 317; 1,053 | 0 |
+| `orm`: 15,000; 37,500 | the first | 30,500 to 31,900 | 4,468 | 290 to 830 | 107; 1,757 | 0 |
+| | the second | 28,300 to 30,100 | **2,950** | 420 to 1,325 | 103; 1,542 | 0 |
+
+`function` was well 2 s after its surge. With counters the first build was well after 3 s, and the second still had a p99 of 5 s after 4; neither had the shorter lines below. The last row is why three phases became five.
+At 25,000 with no surge, the second build refused nothing of `function`, whose p99 was 10 to 12.
 
 ## What went wrong
 
 - **A sign that lapsed when no answer came.** An overloaded leader answers in clumps, so most ticks had none, and the limit grew. A sign now stands until the next.
 - **That made the batches of tides look like a queue,** and halved what `alliances` got done. Answers that waited for another site are now no sign for the site's door.
 - **Holding back all that waited over 500 ms for other sites.** See [tipping over](tipping-over.md).
-- **A hundred retries waited up to 5 s for the hottest row,** and outlasted the surge. Their line moved at 20 a second, but under 128 was never too long. At a strained site 32 now are.
+- **A hundred retries waited up to 5 s for the hottest row,** and outlasted the surge. Their line moved at 20 a second, but under 128 was never too long. At a strained site 32 now are. In one run of each, the last slow booking then ended 1 s after the surge, not 2.
 
 ## What stands in the way
 
