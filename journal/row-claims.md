@@ -50,9 +50,15 @@ A job is two blocks, and so three commits here, against two there.
 | [An index that serves `priority DESC, id`](mixed-orders.md) | 558, 570 | 1,379 |
 | A claim's entry waits for no company, and the statement does not run again on its snapshot after it has drawn its ids | 546, 629 | 1,456 |
 | Claims are not run ahead, and the listeners' task pauses after a look in vain | 517 | 1,010 |
+| The same, later, with the machine less crowded | 645, 613 | 1,304, 1,376 |
 
 I took the entries' cadence for the limit, and was wrong: the third step's gain is lost in the noise. With `pgbench` in place of Python, the last two together took 590 to 694, where PostgreSQL
 does 2,970. Before the last, runs ahead took a quarter of the node's CPU, and at a queue's head nearly all are wasted.
+
+That is 45 to 49% of PostgreSQL's rate, just short of the half that was wanted.
+
+With three nodes, the leader killed a third of the way, and the workers on the other two, each of the 10,000 jobs ran once, and no worker died. With the workers on the leader itself, their connections went with it.
+No job ran twice, but four stayed `doing`, of which one had not run. procrastinate leaves those to its own retry of stalled jobs, which that trial did not run.
 
 **What stands in the way** is that each statement runs three times: on the snapshot, for the claim or for its ids, and at COMMIT. The leader's thread has three of a job's six runs, each with five partial indexes,
 a foreign key and a trigger. With one client a COMMIT takes 0.8 to 0.9 ms against 0.3, and with eight that thread is 65% busy. A COMMIT could keep the claiming run, if nothing that it has read has changed.
