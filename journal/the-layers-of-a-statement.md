@@ -30,7 +30,7 @@ Counted by callgrind on the client thread of a lone node, which there also takes
 | seeks in RocksDB | 3.7, of 13,000 instructions each | a slot that is not cached, and the booking that is absent |
 | runs of each statement | once at the node, and once at the leader | On 14 sites at 1,500 a second, reruns at the node were a few percent at most. They were not counted under overload. |
 
-The time goes by those lines of code: 7 to 20 ns each, or under one instruction a cycle. No pass was there to be removed.
+The time goes by those lines of code: 7 to 20 ns each, or under one instruction a cycle. `orm` had no pass to remove.
 
 **The guess that the code is cold in the second-level cache was wrong.** A preloaded library prefetched the 4,334 hottest lines whenever `epoll_wait` returned, in every other tenth of a second.
 That took 5 µs, which is the pace of hits, and a wake-up then took 79.5 µs against 80.3. What is cold must be the first level and the branch predictor, and only running less code helps those.
@@ -67,6 +67,8 @@ Two sites of three nodes, with `5578debd` and the new build **running at the sam
 | `careful` | 477 | 395 | 3.88, 3.20 |
 
 The second run and `careful` also have other work of the same hours. The other threads differed by under 5%, so `function` has gained nothing that shows.
+
+`locking --counters` did have a pass too many: [it asked the leader and ran again](bugs/for_update_of_a_counter_asked_the_leader.md) at its `FOR UPDATE`.
 
 The same sites in turn, near their limit, with `orm --counters`:
 
