@@ -13,7 +13,7 @@ One 32-core machine is full at 15,000 a second among 100 ports, and has room for
 4. Are blocks on `dense` refused at 25,000 a second only for lack of CPU?
 5. What do three ports that are cut off, a hub's lost leader and a port's lost power cost the others at peak?
 
-[Another entry](pushed-to-the-limits.md) answers the last three.
+[Another entry](pushed-to-the-limits.md) answers the last three, and has a later build at the same size.
 
 ## The table
 
