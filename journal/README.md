@@ -129,6 +129,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Checking freshness as a rule, and streams on bad lines](checking-freshness-and-bad-lines.md)
 - [Checking bookings, indexes and COPY in format 12](checking-format-12.md)
 - [Checking counters, windows, forwarded writes and the new SQL](checking-the-new-ways-to-write.md)
+- [Checking queues, replication, streams and the quicker blocks](checking-queues-and-replication.md)
 - [Checking what clients are told](checking-what-clients-are-told.md), and [those fixes again, beside faults](checking-the-last-fixes.md)
 - [Changed tests, judged](changed-tests-judged.md)
 - [Work that is kept for later](shelved-work.md), and [what its last seeds found](last-seeds.md)
