@@ -26,7 +26,18 @@ Once more the random faults found no wrong answer. Reading did, and so did [a st
 
 ## Beside faults
 
-RESULTS
+Faults were killed, paused, wiped and cut-off nodes and ports, cut links and thin lines. The runs were on several builds, the last of each with the new windows.
+
+| what | runs | result |
+| --- | --- | --- |
+| `together.py`, now with a slot at each port | Three of 40 to 45 s, one under `"carry"`: 2,928 requests, 8,031 replicated transactions | Held. |
+| `queues.py` | Two, one under `"carry"`, both before the new windows: 10,125 tries, 2,963 committed claims, 5,004 notifications heard | Held. Its control is caught. |
+| The booking desk | Two of 40 and 45 s, 19,793 attempts | No flag. Four planted errors were caught. An earlier run flagged its own outdated reads of a feed. |
+| `verify` with counters and two lanes | One with `--forward`, one under `"carry"` | No anomaly. |
+| `fresh_plans two_lanes` | 896 looks | None was stale. |
+| New seeds | 600 of `--forward`, 658 of `--lines`, and about 400 of nine kinds | Four of `--forward` failed, by [the check's errors](checking-the-new-ways-to-write.md#a-second-look). |
+
+That is far short of the 20,000 seeds that a release should have.
 
 ## The changed tests
 
