@@ -96,7 +96,9 @@ pub fn parse(setting: &str, value: &str) -> Checked<String> {
 #[inline]
 pub fn of_table(setting: &str, value: &str, table: &Table, access: &mut dyn Access) -> Result<SmallVec<[Counter; 1]>> {
     match table.limits.named.get() {
-        Some((known, counters)) if **known == *value => Ok(SmallVec::from_slice(counters)),
+        Some((known, counters)) if **known == *value && access.format() >= Format::TWELVE => {
+            Ok(SmallVec::from_slice(counters))
+        }
         _ => find_in_table(setting, value, table, access),
     }
 }
