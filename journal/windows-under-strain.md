@@ -32,6 +32,21 @@ These were not timed alone:
 - A row counts as crowded by the blocks that windows have closed on. The old count of 24 that wait is reached by any row with 100 bookings a second.
 - A grant is hurried whenever another block is after the row.
 
+## All together, as built
+
+Seven of those ports as real processes on four cores of a shared machine, with `orm` at 3,000 a second. Each pair ran back to back, once. The newer build also has the shorter path for statements and the door of [overload](../docs/overload.md), and used up to 12% less CPU.
+
+| | `5578debd`: p50/p99, refused, retries | `326d9564` |
+| --- | --- | --- |
+| as it is | 288/never, 53, 564 | 202/334, none, 1 |
+| clients pause 2 ms | 480/never, 253, 1,506 | 253/933, none, 146 |
+| busy columns | 86/317, none, 18 | 70/187, none, none |
+
+In another run of the first line, a build with none of these changes had 214/533 and no refusal, so the machine's noise is as large as half that gain.
+
+In the simulator it refuses 27 bookings at 83% of the cores and 10 where two ports stall, all on the first three voyages. **At 94% it refuses 1,878, and 790 of them on other voyages.** That is worse than the 1,106 and 246
+of the build with a falling limit, which we gave up for what it did on 32 cores.
+
 ## On 32 cores
 
 Single runs of `orm` on `dense`, of 6 s each. The second build still had the two parts that head the next list, and its host was noisy in some other runs of that batch. The invariants held.
@@ -44,7 +59,7 @@ Single runs of `orm` on `dense`, of 6 s each. The second build still had the two
 | 20,000, after | 4,950 | 3,913 | 1,455 | 0/11 | 2% | 235 |
 | 15,000, after, clients pause 2 ms | 3,420 | 4,613, of which 2,132 on the first voyage | 1,772 | 10/31 | 5% | 266 |
 
-So the lateness no longer feeds itself, but **the targets are missed**.
+So the lateness no longer feeds itself, but **the targets are missed**, and at 25,000 more were refused than before. We blame the falling limit. **The build without it has not run on 32 cores, nor on separate machines.**
 
 ## What failed
 
@@ -61,12 +76,13 @@ So the lateness no longer feeds itself, but **the targets are missed**.
 
 - **The hot row.** A turn is four round trips and a sync: 7 to 9 ms on real nodes with 85% of four cores in use, and 12 to 17 on 32. The hottest row needs under 7. Showing the next block a value that is not yet synced would save the sync,
   but [that showed commits that were lost](bugs/for_update_shows_commit_that_is_lost.md), so it stays out. What is left is to serve the row's holder before other statements.
-- **A full machine still refuses far more than its excess:** a quarter of the bookings at 94%. A refusal costs three statements, and a lost try ten.
+- **A full machine still refuses far more than its excess:** nearly half of the bookings at 94%. A refusal costs three statements, and a lost try ten.
 - **Last tries starve each other.** After one has held the clock, none may for four times as long, even one that would end in time. When clients suddenly slow down, that backlog takes seconds to drain.
-- **Bookings that read a stalling port's hot row** can still be refused: 29 to 34 of about 300 in `hot_sessions/windows.rs`. Others are not.
+- **Bookings that read a stalling port's hot row** can still be refused: 8 to 34 of about 150 in `hot_sessions/windows.rs`. Others are not.
 
 Not built: asking about the row and not the site, which by our estimate takes 55 ms off the median and nothing off the refusals; a shorter fence for `mixed`; and deleting sparing, second tries' leases, `RowUses` and the approaches, which blocks without a partner still need.
 
 ## Checks
 
 A pass that is given ahead has had its partners' word like any other, and `hot_sessions/windows.rs` catches the planted mistake `HeadStartWithoutQuestion`. Nothing else here bears on what is read: it only moves ticks and waits.
+`verify --lanes on --counters 12` found no anomaly in 40 s of faults. Nothing counts how many of its blocks, or of the random seeds', went ahead or met a stretched phase.
