@@ -79,6 +79,7 @@ One run each unless it says otherwise, on three cores of a machine at a load of 
 
 - **Marks wait behind bulk**, since they are in the stream, and nothing slows the load. While a thin line carries a load that does not compress, its port's bookings that read the loading port are refused.
 - **Under load, a port that returns over a very long line is readable late.** At a round trip of 1.5 s, writes that need only its answer return after 6.5 s, but those that read its rows after 13 to 14 s, where 11 are the aim.
+  One later run on six ports had 59% of the *other* ports' bookings refused over the 14 s of such a return, its 3 s of outage included.
   Its backlog goes through TCP's slow start and our own, and the clocks then take it back at half speed.
 - A line that suddenly gains well over 500 ms each way, or that gains only on the way *to* a port, is taken for lost until its first late ping or echo.
 - Over a round trip of 1 s every booking that reads the port's rows must ask it: [`slow_uplink_stops_plain_bookings`](bugs/slow_uplink_stops_plain_bookings.md).

@@ -50,6 +50,9 @@ One run each on that slice, with a surge of 6 s at every port. The host's speed 
 
 `overloaded_site_gets_others_refused` had only `53T01` in three runs of three.
 
+Over real TCP, one of six ports was kept to one core and offered 12,000 more a second. It refused 66% of its bookings with `53T01`, and the other ports refused none, with a p99 of 11.
+Its refusals went on for 7 s after that load had ended, which was not traced.
+
 ## On 32 quiet cores
 
 `dense`, with a surge of 5 s at every port. One run each. `eb7c6e61` and `0e596524` are trials that are not in the history: the first had signs that lapsed, and the second is the door as it was first merged, with three phases.

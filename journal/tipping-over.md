@@ -28,7 +28,7 @@ The two changes of the fourth row were not run apart, and the holder's sign was 
 Running the others first at the leader would end that, and is not built.
 
 On 32 cores, 14 ports were offered 25,000 a second, with about twice the wide writes that two leaders can do. With no door 13,775 bookings were refused in 8 s, and copies were 1,482 old at p99.
-With it **none was refused, their p99 was 260,** and copies were 428 old. 197 wide writes were done each second, against 194, and the rest refused.
+With it, in a later batch, **none was refused, their p99 was 260,** and copies were 428 old. 197 wide writes were done each second, against 194, and the rest refused.
 
 ## Hot rows of groups: `pools`
 

@@ -9,6 +9,6 @@ The later search made the next gap longer still. It came with [the bounds on rep
 
 **What was not kept.** Leaving out the gaps that a detour had ended. A short cut ends by itself before its detour has proved needed.
 
-**Not shown.** Five patterns of cuts over real TCP, on six ports with few bookings, refused nothing even before the fix. So the fix has run only in the simulator. On a line that loses packets but keeps its round trip, searches may now be more frequent, at their slowest pace.
+**Not shown.** Five patterns of cuts over real TCP, on six ports with few bookings, refused nothing even before the fix. So only the simulator shows the gain. With the fix, 14 cuts of 400 ms and 5% of lost packets refused nothing over real TCP. On a line that loses packets but keeps its round trip, searches may now be more frequent, at their slowest pace.
 
 **Test.** `a_link_that_is_cut_again_and_again_costs_no_refusal`, in the simulator's `many_ports/detours.rs`. Each of its three patterns failed before.
