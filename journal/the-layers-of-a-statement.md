@@ -3,7 +3,7 @@
 **The problem.** On dense at 25,000 a second, a transaction of the mix cost about 620 µs with `function` and 920 to 980 with `orm --counters`, which fills 32 cores.
 [The first attempt](a-statement-in-a-block.md) saved an eighth of the difference. The aim was half, and a booking of 5 / 20 ms.
 
-**Both are missed.** A block now takes 38% fewer instructions, and on two sites the difference to `function` fell by 28%. The only runs on dense collapsed, on a slow host.
+**Both are missed.** A block now takes 38% fewer instructions, and on two sites the difference to `function` fell by 28%. On dense, `orm --counters` takes 11 / 41 ms for 855 µs on a quiet host.
 
 ## The floor
 
@@ -78,7 +78,14 @@ The same sites in turn, near their limit, with `orm --counters`:
 | 7,000, twice | 17.7 / 84, 468; 26.1 with 122 refused, 470 | 13.4 / 47, 445; 14.6 / 57, 446 |
 | 8,500 | 99 with 1,100 refused, 417 | 36 with 369 refused, 386 |
 
-**On dense at 25,000** the host took cores away, and `function` had 4.6 / 12.9 ms for 676 µs. `orm --counters` and `careful` collapsed there, with medians of 931 and 310 ms, and 27,000 and 15,000 retries for 42,000 bookings.
+**On dense at 25,000,** on 32 quiet cores, with plain release builds in turn. The new one also has the door against overload and other work of the same hours, so this is not these changes alone.
+
+| `orm --counters` | booking p50 / p99, ms | refused | µs |
+| --- | --- | --- | --- |
+| `5578debd` | 565; 18.5 / 118; 137 | 4,274; none; 1,305 | |
+| new | 13.8 / 60; 11.0 / 41; 10.5 / 41 | none | 891; 855; 850 |
+
+`function` took 633 to 691 µs, against 642 to 661 before. In an earlier set of runs the host took cores away, and `function` had 4.6 / 12.9 ms for 676 µs. `orm --counters` and `careful` collapsed there, with medians of 931 and 310 ms, and 27,000 and 15,000 retries for 42,000 bookings.
 That build had no door against overload, and no older one ran beside it. Two client threads for each node, or no shares of the cores, collapsed as well.
 
 **The driver** now sends with `send` and not `writev`, and only when it has something. It took 149 µs before and 141 to 150 after, so that gain is not shown. Wake-ups are 37% of its time, and the kernel 58%.
