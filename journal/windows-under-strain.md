@@ -59,7 +59,10 @@ Single runs of `orm` on `dense`, of 6 s each. The second build still had the two
 | 20,000, after | 4,950 | 3,913 | 1,455 | 0/11 | 2% | 235 |
 | 15,000, after, clients pause 2 ms | 3,420 | 4,613, of which 2,132 on the first voyage | 1,772 | 10/31 | 5% | 266 |
 
-So the lateness no longer feeds itself, but **the targets are missed**, and at 25,000 more were refused than before. We blame the falling limit. **The build without it has not run on 32 cores, nor on separate machines.**
+So the lateness no longer fed itself, but at 25,000 more were refused than before. We blamed the falling limit, and took it out.
+
+That may have been hasty. A later build that still had it, with the round's other savings, then ran in turn with `5578debd` on a quiet host, three times each. At 25,000 it refused 16 to 21% against 43 to 45%,
+and at 15,000 it had 197 to 200/332 to 335 with none refused. **The build without the limit has not run on 32 cores. On separate machines [it refused more than the old one](pushed-to-the-limits.md),** for a cause that is not known. **The targets at 25,000 are missed.**
 
 ## What failed
 
