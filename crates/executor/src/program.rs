@@ -114,9 +114,6 @@ pub struct Call {
     /// The rows that it has taken with `SKIP LOCKED` or `NOWAIT`. From format 12 on.
     #[cbor(n(21), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
-    /// Set if it only read the catalog, as did all before it, and its transaction has since moved to a newer schema. It runs no more.
-    #[n(22)]
-    pub is_outdated: Option<()>,
     /// Set if its answer is computed in portions: how many of its rows have been, or `u64::MAX` once its end has. From format 12 on.
     #[n(24)]
     pub rows_seen: Option<u64>,
@@ -366,9 +363,6 @@ pub struct Answer {
     /// Whether its statement can write, and has written nothing. One that can only lock rows must have locked none.
     #[cbor(skip)]
     pub is_fruitless: bool,
-    /// See [`tidemark_sql::Description::is_lookup`].
-    #[cbor(skip)]
-    pub is_lookup: bool,
     #[cbor(skip)]
     pub can_change_rows: bool,
     #[cbor(skip)]
@@ -542,7 +536,6 @@ impl Call {
             cursor_tables: None,
             shown: None,
             taken: None,
-            is_outdated: None,
             rows_seen: None,
             may_be_cut: false,
             nesting: None,

@@ -71,9 +71,6 @@ impl Run<'_> {
         };
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             self.begin_step(program, index, from, access);
-            if call.is_outdated.is_some() {
-                continue;
-            }
             if call.supply.is_some() || tally.draws.are_used() {
                 tally.draws.begin_statement(call.supply.as_deref());
             }
@@ -382,7 +379,6 @@ impl Run<'_> {
             locks_rows,
             can_write,
             is_fruitless: can_write && description.can_write && (description.can_change_rows || !has_locked_counter),
-            is_lookup: description.is_lookup,
             can_change_rows: description.can_change_rows,
             counters_seen,
             shown,

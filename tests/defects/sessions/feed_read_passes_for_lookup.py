@@ -1,8 +1,8 @@
 """A block reads a change feed beside a catalog, names a newer table, and commits although the feed has changed under it.
 
 Class: wrong
-Cause: the query counted as a mere look-up, which is not run again once its block has moved to a newer schema.
-Right outcome: 40001. A block that has really only looked things up goes on.
+Cause: the query counted as a mere look-up, which was not run again once its block had moved to a newer schema.
+Right outcome: 40001, also for a block that has only read the catalogs.
 """
 
 from defaults import attempt, cluster, connect, sql, verdict
@@ -22,4 +22,4 @@ with cluster("sites = { A = 1 }") as (_, sites):
         sql(other, f"INSERT INTO t VALUES ({k}); CREATE TABLE newer_{k} (k int)")
         outcomes.append(attempt(block, f"INSERT INTO newer_{k} VALUES (1)"))
         block.close()
-verdict(outcomes != ["40001", "40001", 1], f"the blocks get {outcomes}")
+verdict(outcomes != ["40001"] * len(READS), f"the blocks get {outcomes}")

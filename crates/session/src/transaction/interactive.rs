@@ -35,8 +35,6 @@ pub struct Interactive {
     shown_bytes: usize,
     /// It has written or used FOR UPDATE.
     pub has_written: bool,
-    /// How many of its first calls have only read the catalog, or nothing at all.
-    pub lookups: usize,
     /// The rows that it has queued for, with FOR UPDATE.
     pub queued_rows: Vec<Bytes>,
     /// How many of those are for calls that have been answered. The rest may change when a call runs again.
@@ -82,7 +80,6 @@ impl Interactive {
             drops: 0,
             shown_bytes: 0,
             has_written: false,
-            lookups: 0,
             queued_rows: Vec::new(),
             answered_rows: 0,
             deferred_rows: Vec::new(),

@@ -73,11 +73,6 @@ impl Transaction {
         attempt: &Attempt,
     ) -> Progress<LocalResult> {
         if has_caught_up && self.has_older_schema_than(attempt.view) {
-            // It has named something newer than its snapshot. What it has only looked up before becomes a transaction of its own,
-            // since a migration tool asks whether its tables exist, has another connection make them, and goes on.
-            if self.interactive.as_ref().is_some_and(|it| it.lookups == self.answered) {
-                self.program.calls[..self.answered].iter_mut().for_each(|call| call.is_outdated = Some(()));
-            }
             self.restart_from(attempt.view.position());
         }
         self.follow_window(attempt.view);

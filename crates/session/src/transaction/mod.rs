@@ -472,9 +472,7 @@ impl Transaction {
     fn note_answered(&mut self, answers: &mut [Answer]) {
         assert_eq!(answers.len(), self.unanswered().len(), "a run that is done has answered every call");
         let interactive = self.interactive.as_mut().expect("answers before the end come from a snapshot");
-        for ((index, call), answer) in self.program.calls.iter_mut().enumerate().skip(self.answered).zip(answers) {
-            let is_lookup = || answer.is_lookup || answer.notes.reads.is_empty() && call.statement.is_ping();
-            interactive.lookups += usize::from(interactive.lookups == index && is_lookup());
+        for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
             interactive.note_answered(answer);
             call.see(answer);
             call.won = answer.won.take().map(Box::new);
