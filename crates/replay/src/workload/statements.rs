@@ -457,7 +457,8 @@ fn catalog(dice: &mut Dice) -> Option<Statement> {
 /// Must be refused, and with it the whole transaction.
 fn forbidden(dice: &mut Dice) -> Option<Statement> {
     let other = dice.pick(&dice.holdings.topology.sites).filter(|site| site != dice.holdings.site)?;
-    let text = format!("INSERT INTO cargo (port, id) VALUES ('{other}', 0)");
+    // Where writes are forwarded it is refused only with its site's own, and two with one key would collide before that.
+    let text = format!("INSERT INTO cargo (port, id) VALUES ('{other}', -{})", dice.fresh_numbers(1));
     let reference_text = Some("SELECT 'a write to the rows of another site must be refused'".into());
     Some(Statement { reference_text, ..Statement::new(Writes, text, []).may_fail(&["42501", "55T03"]) })
 }
