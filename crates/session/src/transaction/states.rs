@@ -487,7 +487,7 @@ impl Execution {
             return self.kept_from(site);
         }
         if self.lacks_referral() {
-            return self.refer();
+            return self.refer(None);
         }
         let request_id = self.request_id().map(|it| it.referring(self.referrals.for_run_at(forward_to)));
         let is_under_way = self.transaction.has_answered();

@@ -203,7 +203,8 @@ impl AskingOwners {
                 receipt.note_ran_at(site);
                 self.execution.transaction.note_repeat_at(site);
                 self.execution.transaction.is_repeating |= matches!(report.end, End::NeedsValues(_));
-                return self.execution.conclude(FinishedRun { report, receipt });
+                let (is_repeat, run) = (matches!(report.end, End::Repeat(..)), FinishedRun { report, receipt });
+                return if is_repeat { self.execution.refer(Some(run)) } else { self.execution.conclude(run) };
             }
             Err(_) => return State::failed(errors::internal("the owner's answer cannot be read")),
         }

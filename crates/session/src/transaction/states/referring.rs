@@ -25,6 +25,8 @@ pub struct MovingRequestId {
     withdraws: Option<Referral>,
     /// For one that has run on this node: that run, and the program that records it. Any other is then sent to its leader.
     check: Option<Check>,
+    /// The first attempt's answer, if the owner has given that already.
+    repeated: Option<FinishedRun>,
 }
 
 pub(super) type Check = (Option<Result<FinishedRun, Cause>>, Program);
@@ -48,8 +50,9 @@ impl Execution {
             && self.transaction.request_id.is_some()
     }
 
-    pub(super) fn refer(self) -> State {
-        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws: None, check: None }))
+    /// Its own site may know nothing of an id whose request has been `repeated` by another, and must not take it for unused later.
+    pub(super) fn refer(self, repeated: Option<FinishedRun>) -> State {
+        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws: None, check: None, repeated }))
     }
 
     /// Its own site has said that this `referral` stands in its way.
@@ -57,7 +60,8 @@ impl Execution {
         if self.referrals.withdrawn.len() >= WITHDRAWALS_MAX {
             return State::failed(request_overtaken());
         }
-        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws: Some(referral), check }))
+        let withdraws = Some(referral);
+        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws, check, repeated: None }))
     }
 }
 
@@ -74,7 +78,11 @@ impl MovingRequestId {
     }
 
     pub fn resume(self: Box<Self>, submission: Submission) -> State {
-        let Self { mut execution, withdraws, check } = *self;
+        let Self { mut execution, withdraws, check, repeated } = *self;
+        // That answer is true whatever has become of the referral.
+        if let Some(run) = repeated {
+            return execution.conclude(run);
+        }
         let site = withdraws.map(|it| it.to);
         let finished = match submission.outcome {
             Outcome::Finished(finished) => finished,
