@@ -21,7 +21,13 @@ impl Consensus {
         self.recover(now)?;
         // One that is leaving lets the others stand first. But its log may be the only one that they can vote for.
         let is_needed = self.raft.raft.election_elapsed >= 2 * self.raft.raft.election_timeout();
-        let may_campaign = self.may_stand() && (!self.is_leaving || is_needed);
+        // A lone member wins at once, and raft-rs lets it lead only with its whole log synced. One that has just stepped down may lack that.
+        let log = &self.raft.raft.raft_log;
+        let awaits_sync = self.members.size() == 1 && log.persisted < log.last_index();
+        if awaits_sync && self.campaign_at.is_some() {
+            self.campaign_soon(now, 0);
+        }
+        let may_campaign = self.may_stand() && (!self.is_leaving || is_needed) && !awaits_sync;
         #[cfg(debug_assertions)]
         let may_campaign =
             may_campaign && !(crate::Mistake::WaitForSuccessorWhenDamaged.is_planted() && self.store.offers.is_none());
