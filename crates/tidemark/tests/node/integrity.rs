@@ -37,7 +37,8 @@ async fn a_scrub_finds_damage_that_nothing_reads_and_the_node_mends_it() {
     let status = site.status_when(node, |status| status.scrub.passes > 1).await;
     assert_eq!(status.core.storage.damage_found, 0);
 
-    damage(&site.data_dir(node), ".segment", b"a needle in the").unwrap();
+    // A follower may apply a committed entry before it has written it.
+    eventually("the entry in a segment", async || damage(&site.data_dir(node), ".segment", b"a needle in the")).await;
     site.logs(node, "this node's log is damaged").await;
     site.status_when(node, |now| now.core.log_first > status.core.log_first).await;
 
