@@ -20,6 +20,7 @@ Among many sites, a leader on a full machine works in **cycles** (`core/src/node
 - There are none while a lease, a window's pass, a long run or a run ahead is under way, since those would wait a cycle for each of their steps.
 
 **It costs** a write up to one cycle, a replan up to seven, and a quote after a booking up to about three. With cores to spare there are no cycles.
+The lead [allows for them](bugs/cycles_make_marks_late.md) where the links leave it no spare. That came after the figures below.
 
 ## Each change
 

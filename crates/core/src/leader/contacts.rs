@@ -443,6 +443,16 @@ impl Contacts {
         self.sites.get(&site)?.time_lead.in_place_of(logged)
     }
 
+    /// The most by which a holder's time is ahead of this site's. A slow link does not count, and the time is passed on within one trip.
+    pub fn worst_time_lead(&self) -> Duration {
+        let lead_of = |site| {
+            let (contact, planned) = (self.sites.get(&site)?, self.context.plan.round_trip(self.context.site, site));
+            let excess = contact.round_trip?.saturating_sub(planned);
+            Some(contact.time_lead.least().saturating_sub(excess).min(planned / 2))
+        };
+        self.context.placement().audience(self.context.site).into_iter().filter_map(lead_of).max().unwrap_or_default()
+    }
+
     /// Whether either of the two sites is the other's eager peer.
     pub fn is_eager(&self, site: SiteId) -> bool {
         self.sites.get(&site).is_some_and(|contact| contact.is_eager)

@@ -26,8 +26,8 @@ pub(crate) struct Host<'a> {
     /// See [`crate::node::clearance`].
     pub is_cleared: bool,
     pub is_thread_busy: bool,
-    /// See [`crate::node::resting`].
-    pub is_in_cycles: bool,
+    /// The length of its [cycles](crate::node::resting), or zero if it is not working in any.
+    pub cycle: Duration,
     /// The least time between two log entries, at the present load.
     pub entry_interval: Duration,
     pub outputs: &'a mut Vec<Output>,

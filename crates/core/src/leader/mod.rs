@@ -363,7 +363,7 @@ impl Leader {
         self.pending.note_stored(host.replica.stored);
         self.pending.cadence.is_loaded =
             host.is_thread_busy || host.entry_interval > self.context.tuning.clocks.entry_interval;
-        self.pending.cadence.is_in_cycles = host.is_in_cycles;
+        self.pending.cadence.cycle = host.cycle;
         if !host.can_propose {
             self.wake_at = Moment::MAX;
             return Ok(None);

@@ -170,7 +170,7 @@ impl Node {
     }
 
     pub(super) fn with_leader<T>(&mut self, now: Moment, act: impl FnOnce(&mut Leader, &mut Host) -> T) -> Option<T> {
-        let (entry_interval, is_in_cycles) = (self.entry_interval(), self.cycle_ends().is_some());
+        let (entry_interval, cycle) = (self.entry_interval(), self.cycle());
         let leader = self.leader.as_mut()?;
         let mut host = Host {
             now,
@@ -185,7 +185,7 @@ impl Node {
             is_disk_full: !self.consensus.majority_has_space(),
             is_cleared: self.awaited.is_none(),
             is_thread_busy: self.load.is_thread_busy,
-            is_in_cycles,
+            cycle,
             entry_interval,
             outputs: &mut self.outbox,
         };

@@ -21,11 +21,15 @@ impl Node {
     pub(super) fn goes_on_resting(&mut self, now: Moment) -> bool {
         let is_resting = self.cycle_ends().is_some_and(|end| now < end);
         if !is_resting && let Some(leader) = &self.leader {
-            let cycle = self.cycle_ends().map_or(Duration::ZERO, |_| self.load.cycle);
-            self.consensus.set_thrift(self.context.tuning.clocks.entry_interval.max(cycle * 2 / 3));
+            self.consensus.set_thrift(self.context.tuning.clocks.entry_interval.max(self.cycle() * 2 / 3));
             self.cycle_ends = end_of_cycle(now, self.load.cycle, leader.next_beat(now));
         }
         is_resting
+    }
+
+    /// Zero unless it is working in cycles.
+    pub(super) fn cycle(&self) -> Duration {
+        self.cycle_ends().map_or(Duration::ZERO, |_| self.load.cycle)
     }
 
     /// `None` unless it is working in cycles, and has nothing under way that would be slowed by more than one of them.

@@ -47,7 +47,7 @@ impl Execution {
         let parts = match pending.frontier.has_late_lane() {
             // Its followers must go on hearing from it, however starved the machine is.
             true if turn > 2 * self.context.tuning.timeouts.heartbeat => self.parts / 2,
-            true if pending.cadence.is_in_cycles => SHORT_POLL_PARTS,
+            true if pending.cadence.is_in_cycles() => SHORT_POLL_PARTS,
             true => (turn.div_duration_f32(TURN_PER_PART) as u64).min(self.parts + 1),
             false => SHORT_POLL_PARTS,
         };

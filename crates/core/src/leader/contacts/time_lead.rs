@@ -22,10 +22,14 @@ impl TimeLead {
         self.0[SAMPLES - 1] = arrived.since(sent + trip);
     }
 
+    /// What all the last echoes have shown, unless that is only noise.
+    pub fn least(self) -> Duration {
+        self.0.into_iter().min().filter(|&it| it >= STEP).unwrap_or_default()
+    }
+
     /// What should replace the lead that is `logged`, if that is too small, or clearly too large.
     pub fn in_place_of(self, logged: Duration) -> Option<Duration> {
-        let least = self.0.into_iter().min().filter(|&it| it >= STEP).unwrap_or_default();
-        let lead = STEP * least.as_micros().div_ceil(STEP.as_micros()).min(u32::MAX.into()) as u32;
+        let lead = STEP * self.least().as_micros().div_ceil(STEP.as_micros()).min(u32::MAX.into()) as u32;
         (lead > logged || lead < logged * 3 / 4).then_some(lead)
     }
 }

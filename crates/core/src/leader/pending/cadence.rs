@@ -49,8 +49,8 @@ pub(in crate::leader) struct Cadence {
     overlap_min: f32,
     /// Whether the leader's thread or its machine has no time to spare for more entries.
     pub is_loaded: bool,
-    /// Whether the leader works in [cycles](crate::node::resting), each of which has one entry.
-    pub is_in_cycles: bool,
+    /// Unless it is zero, the leader works in [cycles](crate::node::resting) of this length, each of which has one entry.
+    pub cycle: Duration,
     /// The share of the recent entries that were hurried.
     hurried: f32,
     /// The members whose clients wait for the next entry, although it may have no answer for them.
@@ -81,6 +81,10 @@ impl Cadence {
         self.is_hurried = true;
     }
 
+    pub fn is_in_cycles(&self) -> bool {
+        !self.cycle.is_zero()
+    }
+
     pub fn hurry_for(&mut self, member: u8) {
         (self.is_hurried, self.awaited_by) = (true, self.awaited_by.union(MemberSet::of(member)));
     }
@@ -89,7 +93,7 @@ impl Cadence {
     pub fn due_at(&self, is_in_flight: bool, interval: Duration, idle: Duration) -> Moment {
         match self.urgency {
             _ if self.is_hurried => Moment(0),
-            Urgency::Client | Urgency::Protocol if self.is_in_cycles => Moment(0),
+            Urgency::Client | Urgency::Protocol if self.is_in_cycles() => Moment(0),
             Urgency::Client if !is_in_flight && self.is_prompt => Moment(0),
             Urgency::Client if !is_in_flight => self.sealed_at + self.gap(interval),
             Urgency::Client | Urgency::Protocol => self.sealed_at + interval,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, SiteId, Tick};
+use tidemark_base::{Lane, Moment, OutagePolicy, SiteId, Tick};
 use tidemark_wire::event::Event;
 
 use super::clock::Clock;
@@ -121,12 +121,21 @@ impl Clocks {
         // The lanes split when the early clock next moves, and an upstream site's late clock may be waiting for that.
         self.early.followed_lane = if wants_late_lane || self.late.is_some() { Lane::Early } else { Lane::Late };
         if let Some(late) = &mut self.late {
-            let of_log = pending.uncommitted_for(now);
-            self.mark_delay.measure(now, &self.context.tuning, of_log, || contacts.own_link_delay(now));
+            // A mark that is due waits for the next cycle, and a sync that ends within a cycle is never seen to be under way.
+            let of_log = pending.uncommitted_for(now) + 2 * pending.cadence.cycle;
+            // Standing fences that stay must keep ahead of each holder's own time, and among many sites the lead has no slack for that.
+            let must_keep_ahead =
+                self.context.has_many_sites() && self.context.plan.settings.outages == OutagePolicy::Carry;
+            let of_clocks = || match must_keep_ahead.then(|| contacts.worst_time_lead()) {
+                None | Some(Duration::ZERO) => Duration::ZERO,
+                // None of it may be lost to the rounding below.
+                Some(lead) => lead + late.phases.step(),
+            };
+            self.mark_delay.measure(now, &self.context.tuning, of_log, || contacts.own_link_delay(now) + of_clocks());
             if self.context.has_many_sites() {
                 self.mark_delay.round_down(late.phases.step());
             }
-            late.note_cycles(pending.cadence.is_in_cycles);
+            late.note_cycles(pending.cadence.is_in_cycles());
             late.mark_delay = self.mark_delay.current();
             late.allow_for(self.lead.room(late.mark_delay));
             late.watch(now, time, &pending.frontier, contacts);

@@ -84,3 +84,15 @@ fn a_write_is_still_refused_half_a_second_after_its_port_is_cut_off() -> Script 
     }
     Ok(())
 }
+
+/// A phase is hardly longer than a cycle here, so the plan's lead has nothing to spare for those.
+#[test]
+fn standing_fences_keep_ahead_of_the_time_over_short_links() -> Script {
+    let ports = Ports::carrying_among_many(|mix| {
+        mix.cycle = CYCLE;
+        let plan = Arc::make_mut(&mut mix.plan);
+        plan.round_trips.iter_mut().flatten().for_each(|round_trip| *round_trip /= 4);
+        plan.lags.iter_mut().for_each(|lag| *lag /= 4);
+    })?;
+    ports.check_fences_keep_ahead(0)
+}

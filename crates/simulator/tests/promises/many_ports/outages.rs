@@ -63,6 +63,14 @@ fn witnesses_cost_a_booking_nothing_and_a_replan_one_round_trip_and_are_seven_am
 }
 
 #[test]
+fn standing_fences_keep_ahead_of_the_time_at_a_port_whose_clock_is_fast() -> Script {
+    let mut ports = Ports::carrying_among_many(|_| ())?;
+    ports.cluster.inject(Fault::SetWallClock(node_of(SiteId(0)), EPOCH + ports.cluster.now() + millis(200)))?;
+    // A quiet holder logs a postponement only with its own next step, which may be a little late.
+    ports.check_fences_keep_ahead(20)
+}
+
+#[test]
 fn only_the_rows_that_a_lost_port_may_have_been_changing_are_refused() -> Script {
     let (mut ports, lost, reader) = (Ports::carrying(5)?, SiteId(0), SiteId(3));
     ports.cluster.run_for(millis(500))?;
@@ -199,6 +207,28 @@ impl Ports {
     pub(super) fn carrying(count: u16) -> Result<Self, Violation> {
         let carry = |mix: &mut Mix| std::sync::Arc::make_mut(&mut mix.plan).settings.outages = OutagePolicy::Carry;
         Self::new(count, carry)?.split_lanes()
+    }
+
+    pub(super) fn carrying_among_many(adjust: impl FnOnce(&mut Mix)) -> Result<Self, Violation> {
+        let ports = Self::new(5, |mix| {
+            mix.tuning.clocks.many_sites = 5;
+            std::sync::Arc::make_mut(&mut mix.plan).settings.outages = OutagePolicy::Carry;
+            adjust(mix)
+        });
+        ports?.split_lanes()
+    }
+
+    /// Once the ports are quiet, the time at none of them is ever further than this past the start of a standing fence.
+    pub(super) fn check_fences_keep_ahead(mut self, age_ms_max: u64) -> Script {
+        self.cluster.run_for(millis(5000))?;
+        let mut ages = Vec::new();
+        for _ in 0..200 {
+            self.cluster.run_for(millis(7))?;
+            let fences = (0..self.count).flat_map(|site| self.cluster.status(node_of(SiteId(site))).unwrap().fences);
+            ages.push(fences.map(|fence| fence.age_ms).max().expect("there are standing fences"));
+        }
+        assert!(ages.iter().all(|&age| age <= age_ms_max), "{ages:?}");
+        self.cluster.finish().map(drop)
     }
 
     /// Cuts or mends all ways between `some` and the rest.

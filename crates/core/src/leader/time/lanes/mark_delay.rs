@@ -2,7 +2,7 @@
 //!
 //! A mark leaves only once the site's log has committed it, and then crosses a link. If either is slow, every holder's
 //! present would trail by as much. So the site measures both, and promises that much further ahead. Its own sell-outs and
-//! early writes then wait longer, and other sites notice nothing.
+//! early writes then wait longer, and other sites notice nothing. Its cycles count as a slow log, and a holder's fast clock may count as a slow link.
 
 use std::time::Duration;
 
