@@ -141,3 +141,33 @@ impl Ports {
         (0..self.count).flat_map(|site| of(site).into_iter().map(move |it| format!("P{site} {}", it.site))).collect()
     }
 }
+
+#[test]
+fn ports_that_carry_a_lost_one_soon_leave_the_search_to_it_and_its_last_way_is_still_found() -> Script {
+    let (mut ports, lost) = (Ports::carrying(12)?, SiteId(10));
+    ports.cluster.run_for(millis(500))?;
+    let probes = std::rc::Rc::new(std::cell::RefCell::new(BTreeMap::<_, u32>::new()));
+    let counts = probes.clone();
+    ports.cluster.tap_with_detours(move |from, _, message| {
+        let is_own_probe = message.detour_ends().is_some_and(|(first, last)| first == from && last.site == lost);
+        *counts.borrow_mut().entry(from.site).or_default() += u32::from(is_own_probe);
+    });
+    let others = Vec::from_iter((0..12).filter(|&other| other != lost.0));
+    let links = |others: &[u16]| Vec::from_iter(others.iter().flat_map(|&other| [(lost.0, other), (other, lost.0)]));
+    ports.strike(Fault::CutLinks, &links(&others))?;
+    ports.cluster.run_for(millis(2000))?;
+    probes.borrow_mut().clear();
+    ports.cluster.run_for(millis(2000))?;
+    let name = ports.cluster.status(node_of(lost)).unwrap().node.replace("-1", "");
+    let carriers =
+        Vec::from_iter(others.iter().map(|&it| SiteId(it)).filter(|&it| !ports.outages(it).witnesses.contains(&name)));
+    // In haste, each would make 46.
+    assert!(!carriers.is_empty() && carriers.iter().all(|site| probes.borrow()[site] <= 12), "{probes:?}");
+    ports.strike(Fault::MendLinks, &links(&[0]))?;
+    ports.cluster.run_for(millis(6000))?;
+    for site in carriers.into_iter().filter(|&site| site != SiteId(0)) {
+        let detours = ports.cluster.status(node_of(site)).unwrap().leading.detours;
+        assert!(detours.iter().any(|detour| detour.site == name), "{site:?}: {detours:?}");
+    }
+    ports.cluster.finish().map(drop)
+}
