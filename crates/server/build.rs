@@ -1,7 +1,5 @@
 //! LZ4 and PostgreSQL's parser each bundle a copy of xxHash under the same names, so the linker must be told to keep the
 //! first. Neither copy is ever called: RocksDB does not use LZ4's frames, and we take no fingerprints of queries.
-//!
-//! The program is also aligned for huge pages: see `src/huge_pages.rs`.
 
 fn main() {
     println!("cargo::rerun-if-changed=../server/build.rs");

@@ -30,7 +30,6 @@ mod faults;
 mod file_edits;
 mod helm;
 mod hot_rows;
-mod huge_pages;
 mod keyring;
 mod lifetime;
 mod limited_port;

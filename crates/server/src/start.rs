@@ -62,7 +62,6 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
     let clients = crate::client_threads::start(client_threads)?;
     if !arguments.no_core_affinity {
         crate::core_share::start(&config.neighbourhood())?;
-        crate::huge_pages::start()?;
     }
 
     crate::backup::check_restored(&config, &arguments.data_dir)?;
