@@ -11,9 +11,10 @@ The promises are [P190 to P195](../tests/promises/promises.md#queues-replication
 | A block that read a feed beside a catalog committed on answers that no longer held. | Reading what counts as a look-up. | [Fixed](bugs/feed_read_passes_for_lookup.md). |
 | A rollback after a `setval` left its claims to expire. | 19 kinds of statement, each before, with and after a claim, and then rolled back. | Fixed. The commit that keeps the sequence was taken for the block's own. |
 | A forwarded `NOTIFY` or claim needed a line for the site, where a group's should do. | Reading. | Fixed before the merge. |
+| An id that a port had answered from an owner's record was free at that port. | One of 33 runs of the replay test with guests. | [Fixed](bugs/answered_id_is_free_at_its_port.md). It was older than these changes. |
 | A worker gets `40001` if another takes a row whose claim it had undone with `ROLLBACK TO`. | `queues.py`, with no fault. | That is right, since it was shown the row. The manual now says so. |
 
-Once more the random faults found no wrong answer. Reading did, and so did [a stricter judge](checking-the-new-ways-to-write.md#a-second-look).
+The random faults found one wrong answer. The rest came from reading, by hand, or from [a stricter judge](checking-the-new-ways-to-write.md#a-second-look).
 
 ## By hand
 
@@ -41,7 +42,7 @@ That is far short of the 20,000 seeds that a release should have.
 
 ## The changed tests
 
-Two were changed, since SQL that had been refused now works. Each has another refused form in its place, and is as strict. No other check lost a line.
+Two were changed, since SQL that had been refused now works. Each has another refused form in its place, and is as strict. One more, of the search for a way to a lost port, was dropped by a change of the same file and without a word. It has been put back.
 
 ## Not tried
 
