@@ -54,7 +54,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Where the CPU and the memory go](where-the-cpu-goes.md), and [reads that wait for a copy](waiting-reads.md)
 - [Where a booking waits](where-a-booking-waits.md): for cores, more than for disks
 - [What the slowest bookings have in common](the-slowest-bookings.md), and [what is left of the CPU and the memory](what-is-left-of-the-cpu.md)
-- [What a booking and a copied row cost inside a site](inside-a-site.md), and [what an idle second costs](a-quiet-site.md)
+- [What a booking and a copied row cost inside a site](inside-a-site.md), and [what an idle second costs](a-quiet-site.md); [huge pages and the compiler's settings](the-build-and-its-pages.md)
 - [A short path for a prepared call](a-short-path.md), and [keeping what prefetching computes](running-ahead.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
 - [Keeping what d723344f stored](stored-data.md)
@@ -166,7 +166,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Past runs of the freight workload](past-runs.md), and [those on 42 machines](past-runs-at-scale.md)
 - [Counting stale plans and local writes](counting-stale-plans.md)
 - [600 million records on separate machines](full-scale.md)
-- [More ports, real delays and drifting clocks](growth.md), and [paying for traffic, not for edges](paying-for-traffic.md); [what a hundred ports cost](a-hundred-ports.md), and [what their edges need](calls-and-echoes.md); [cycles when CPU is short](cycles.md)
+- [More ports, real delays and drifting clocks](growth.md), and [paying for traffic, not for edges](paying-for-traffic.md); [what a hundred ports cost](a-hundred-ports.md), and [what their edges need](calls-and-echoes.md); [cycles when CPU is short](cycles.md), and [those timed together with blocks](all-the-changes-together.md)
 - [Watching a cluster](watching.md), [seeing and stopping what runs](seeing-what-runs.md), and [accounting for each statement](accounting-for-statements.md)
 - [Replacing secrets with no outage](rotating-secrets.md)
 - [A manual with one topic a page](the-manual.md), and [seven known issues that became stated limits](limits-of-the-design.md)

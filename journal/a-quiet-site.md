@@ -25,7 +25,7 @@ A wake-up took 70 to 290 µs whatever it did, since all of it runs cold. So the 
 | **The tasks that look for work share one timer** (`front/src/looks.rs`), and the recorder does not probe a thread that is that quiet. | Client threads: from 1,394 to 524 wake-ups, and from 0.13 to 0.08 cores. |
 | **A quiet recorder samples twice a second.** Its stopwatches keep their longest piece, and the core thread times its own oversleeping, so a short pause is still called a pause. | From 1,167 to 128 wake-ups, and from 0.079 to 0.014 cores. It gains nothing on a node that keeps stalling. |
 | **Turns that bring only Raft's news leave the leader alone** (`core/src/node/dozing.rs`). | Not measured alone. By the profile it spares about 40% of the leader's polls, whose fixed part was 14% of all CPU on 50 ports. |
-| [The code in huge pages](inside-a-site.md#huge-pages) | From 8.4 to 7.0 cores on `world` at 50 a second. |
+| [The code in huge pages](inside-a-site.md#huge-pages) | From 8.4 to 7.0 cores on `world` at 50 a second, in one run. [Later runs found no gain](the-build-and-its-pages.md). |
 
 The first three are from 20 ports at 10 transactions a second, with the builds running side by side on the same six cores.
 

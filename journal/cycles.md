@@ -1,7 +1,7 @@
 # A leader that works in cycles when CPU is short
 
 **The problem.** `world` filled a machine with 32 cores at 15,000 transactions a second, for 1,830 µs each. The target is 25,000 at 800 µs, with a booking p99 under 50 ms.
-**It is still missed, and so is every other target for CPU.** Two trial builds did 20,000 there, with a p99 of 400 to 500 ms, and one did 15,000 with a p99 of 49. At 25,000 both fell behind.
+**It is still missed, and so is every other target for CPU.** Two trial builds did 20,000 there, with a p99 of 400 to 500 ms, and one did 15,000 with a p99 of 49. At 25,000 both fell behind. [A later build](all-the-changes-together.md), with 2 million records, did it all.
 
 ## Where the time went
 

@@ -62,7 +62,9 @@ Raft answers each heartbeat's reply by asking a member again for what it has not
 
 ## Huge pages
 
-The program has 46 MB of code, a turn touches a little of it everywhere, and under a hypervisor each miss of the TLB walks two sets of tables. The program is now aligned to 2 MiB, and asks Linux to collapse its code in the file's cache (`server/src/huge_pages.rs`). All nodes share those pages.
+**These were [later timed by themselves, and taken out](the-build-and-its-pages.md).**
+
+The program has 46 MB of code, a turn touches a little of it everywhere, and under a hypervisor each miss of the TLB walks two sets of tables. `0ec5f5d7` aligned the program to 2 MiB, and asked Linux to collapse its code in the file's cache. All nodes share those pages.
 
 | option | what came of it |
 | --- | --- |
@@ -111,4 +113,4 @@ Together these do not reach 450 µs. That needs fewer wake-ups, so terminals at 
 | `function`, after | 3.09; 2.99; 3.10 | 7.5; 7.7; 7.6 | 638; 607; 633 |
 | `orm --counters`, after | 22; 14; 30 | 397; 58; 4,645, with 49 refused | 951; 916; 984 |
 
-So the CPU has not fallen, and the 5% of huge pages does not show. They have yet to be timed by themselves as merged.
+So the CPU has not fallen, and the 5% of huge pages does not show.
