@@ -161,6 +161,11 @@ impl Placement {
         self.site(site).change.is_joining
     }
 
+    /// Whether the site takes on or gives up some owner's rows in this change.
+    pub fn changes_what_it_writes(&self, site: SiteId) -> bool {
+        !self.site(site).change.changing_writer_of.is_empty()
+    }
+
     /// Whether the updates to `fragment` go to `site`, whether or not it may read them. It keeps no other rows.
     pub fn receives(&self, site: SiteId, fragment: Fragment) -> bool {
         let (site, key) = (self.site(site), self.key_of(fragment));

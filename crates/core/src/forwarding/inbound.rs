@@ -157,8 +157,10 @@ impl Inbound {
         let is_full = self.lines.get(&relay.site).is_some_and(|line| line.len() >= LINE_MAX)
             || self.open.len() >= context.tuning.limits.requests_max
             || part.total > HELD_BYTES_MAX.saturating_sub(self.held_bytes);
-        let refusal = match context.plan.runs_writes_from(context.site, relay.site) {
-            false if context.placement().is_retired(context.site) => {
+        let (placement, here) = (context.placement(), context.site);
+        let refusal = match context.plan.runs_writes_from(here, relay.site) {
+            // The sender may be a stage behind, or ahead.
+            false if placement.is_retired(here) || placement.changes_what_it_writes(here) => {
                 Some(Refusal::Stopped(tidemark_base::Stop::Retired))
             }
             false => Some(Refusal::NotAccepted),
