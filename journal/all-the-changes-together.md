@@ -39,10 +39,27 @@ These are `56896e5f`, and that with `cc7815e6` reverted, on a host that came and
 
 `world` at 25,000 on that host had 26/314 with none refused when nothing was lost. Its five other runs lost 10 to 27, and refused 1 to 11% of the bookings. The older build refuses none there, and falls seconds behind instead.
 
+## Against the last release
+
+`9dc97aed` and `0a6e6424` in turn, at 25,000 a second, each with its own `bench`. The later one has no huge pages, and a lead that allows for cycles. The release's first `function` and `orm` lost 71 and 35, and no other run over 3.
+
+| | `9dc97aed` | `0a6e6424` |
+| --- | --- | --- |
+| `function` | 5.7/53, 3.4/10.3, 3.3/9.2 | 3.1/7.1, 3.2/7.7, 3.3/8.2 |
+| its CPU, µs | 672, 595, 588 | 627, 647, 660 |
+| `orm`: refused | 23,550, 18,710, 20,265 | 7,407, 3,646, 4,768 |
+| its CPU, µs | 1,659, 1,332, 1,378 | 916, 923, 932 |
+| `world`: done a second | 15,405, 15,366, 11,761 | 24,948, 24,933, 24,825 |
+| its bookings | 5,063/12,059, 3,965/10,215, 9,052/never | 24/88, 23/649, 25/never |
+| refused | 74, 26, 227 | 0, 66, 669 |
+| its CPU, µs | 1,950, 1,901, 2,579 | 1,019, 1,013, 1,033 |
+
+**A call on `dense` takes about a tenth more CPU than the release's,** for a p99 that is 1 to 2.6 ms better. And `world` refused up to 1.6% with nothing lost to the host. Neither is traced.
+
 ## What stands in the way
 
 | target | the measurement |
 | --- | --- |
 | `orm` at 25,000 | A turn at the hottest row takes 12 to 17 ms on the full machine, and must take under 7. The servers and the driver use 26 of 32 cores, in bursts. |
 | `function` in 450 µs | 650, of which the skeleton with the same threads has 255. [Neither pages nor the compiler](the-build-and-its-pages.md) give any of the rest. |
-| `world` at 25,000 in 800 µs | 1,040 to 1,090, which leaves the machine no slack for its host. [Cycles](cycles.md#what-limits-it-now) has the shares. |
+| `world` at 25,000 in 800 µs | Over 1,000, which leaves the machine no slack for its host. [Cycles](cycles.md#what-limits-it-now) has the shares. |
