@@ -1,6 +1,6 @@
 //! Joins the two ends of [forwarding](crate::forwarding) to the node, and has it pass on the letters of its site's other nodes.
 
-use tidemark_base::{Format, Moment, NodeId, SiteId};
+use tidemark_base::{Format, Moment, NodeId, SiteId, Stop};
 use tidemark_wire::forwarding::ForwardingMessage;
 use tidemark_wire::message::Body;
 
@@ -10,8 +10,11 @@ use crate::{ForwardingStatus, Output, Refusal, Request, Ticket};
 
 impl Node {
     pub(super) fn forward(&mut self, now: Moment, ticket: Ticket, site: SiteId, request: Request) {
-        if self.format() < Format::TWELVE || site == self.id.site || !self.context.placement().has_site(site) {
+        if self.format() < Format::TWELVE || site == self.id.site {
             self.outbox.push(refuse(ticket, Refusal::NotAccepted));
+        } else if !self.context.placement().has_site(site) {
+            // It has been removed since the transaction chose it.
+            self.outbox.push(refuse(ticket, Refusal::Stopped(Stop::Retired)));
         } else if self.outbound.open_count() >= self.context.tuning.limits.requests_max {
             self.outbox.push(refuse(ticket, Refusal::Overloaded));
         } else {

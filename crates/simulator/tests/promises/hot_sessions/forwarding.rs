@@ -7,6 +7,7 @@ use tidemark_simulator::{Fault, Mix, Return, ScriptedSession};
 
 use super::{STEP, Sessions, plan_of};
 use crate::cluster::millis;
+use crate::retirements::{retire, retirement_from};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// B has no copy of A's pools.
@@ -217,6 +218,20 @@ fn a_block_turns_to_the_owner_if_the_copy_has_stalled_short_of_its_connections_l
         it.cluster.inject(Fault::Mend(at_a.clone(), at_b.clone())).unwrap();
         it.pass(millis(3000 + 7 * round));
     }
+}
+
+#[test]
+fn a_block_whose_owner_has_been_removed_meanwhile_is_told_to_retry() {
+    let mut it = start(NO_COPIES);
+    let (session, at_c, survivor) = (it.open_at_follower("B"), it.leader("C"), it.leader("A").site);
+    let insert = "INSERT INTO bookings (owner) VALUES ('C')";
+    assert_eq!(it.ask(session, &format!("BEGIN; {insert}")), "BEGIN; INSERT 0 1");
+    it.cluster.inject(Fault::Crash(at_c)).unwrap();
+    it.pass(millis(3000));
+    let retirement = retirement_from(&it.cluster.plan_in_force(survivor), "C", "A");
+    retire(&mut it.cluster, &retirement, survivor).unwrap();
+    assert_eq!(it.ask(session, "COMMIT"), "!55T02");
+    assert_eq!(it.ask(session, insert), "INSERT 0 1");
 }
 
 #[test]
