@@ -326,6 +326,9 @@ fn a_port_that_keeps_stalling_holds_up_only_the_bookings_that_read_its_rows() {
     let mut jobs = desk.finish();
     assert_serializable(&jobs);
     assert!(stale(&jobs).is_none());
+    let refused = Vec::from_iter(jobs.iter().filter(|job| job.error.is_some()));
+    assert!(refused.iter().all(|job| job.partners.is_some() && job.error.as_deref() == Some("53T01")), "{refused:?}");
+    assert!(refused.len() * 4 < bookings(&jobs).count(), "{} were refused", refused.len());
     jobs.retain(|job| job.row.0 != 1);
     jobs.retain(|job| job.partners.is_none_or(|(_, partner)| partner != 1));
     assert_eq!(jobs.iter().filter(|job| job.error.is_some()).count(), 0);
