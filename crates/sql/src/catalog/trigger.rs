@@ -134,8 +134,13 @@ impl Table {
 
     /// Whether a trigger may change any column of a row that is updated.
     pub fn has_trigger_before_update(&self) -> bool {
-        self.triggers()
-            .iter()
-            .any(|it| it.is_enabled && it.is_before && it.is_for_each_row && it.events.contains(&Event::Update))
+        self.triggers().iter().any(|it| it.is_enabled && it.precedes_updates())
+    }
+}
+
+impl Trigger {
+    /// Whether it is called for each row before that is updated.
+    pub fn precedes_updates(&self) -> bool {
+        self.is_before && self.is_for_each_row && self.events.contains(&Event::Update)
     }
 }

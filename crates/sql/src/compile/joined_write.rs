@@ -24,7 +24,7 @@ impl Compiler<'_> {
         let sources = self.sources(Some(&from), None)?;
         let marks = [mark, self.outlines.mark()];
         let filter = self.condition(filter, "WHERE")?;
-        let change = assignments.map(|assignments| self.assign(&table, assignments)).transpose()?;
+        let change = assignments.map(|assignments| self.assign(&table, assignments, true)).transpose()?;
 
         let scope = self.scopes.pop().expect("pushed above");
         let (slots, owner) = (self.slots_for_write(&scope.relations), scope.relations[0].first + table.key[0]);

@@ -32,6 +32,13 @@ impl Compiler<'_> {
             clauses.push(self.merge_clause(clause, &table, target, &written.target)?);
             self.scopes.pop();
         }
+        if table.triggers().iter().any(|trigger| !trigger.columns.is_empty()) {
+            let changes = clauses.iter().filter_map(|clause| clause.write.as_ref()?.kind.change());
+            let assigned = Vec::from_iter(changes.flat_map(|change| &change.assignments).map(|(column, _)| *column));
+            for write in clauses.iter_mut().filter_map(|clause| clause.write.as_mut()) {
+                write.triggers = self.triggers(&table, &write.kind, &assigned)?;
+            }
+        }
         let slots = self.slots_for_write(&relations);
         // A row of the source that matches none bears on whichever owner it is inserted for.
         let owner = (!keeps_unmatched).then_some(target.first + table.key[0]);
@@ -56,7 +63,7 @@ impl Compiler<'_> {
         let write = match &written.action {
             MergeAction::Insert(insert) => Some(self.insert(insert)?),
             MergeAction::Update(assignments) => {
-                let change = self.assign(table, assignments)?;
+                let change = self.assign(table, assignments, false)?;
                 Some(change_row(self, Some(change))?)
             }
             MergeAction::Delete => Some(change_row(self, None)?),

@@ -183,6 +183,8 @@ struct Compiler<'run> {
     calling: Option<procedure::Calling>,
     /// Set while the `WHEN` of one of its triggers is compiled.
     conditioned_table: Option<std::sync::Arc<Table>>,
+    /// The rows and fields that it names.
+    conditioned_names: Vec<crate::syntax::tree::Name>,
     /// How many checks of domains are being compiled, one inside the other.
     domain_checks: usize,
     /// Whether the latest statement of a SQL function is a query that calls users' functions.
@@ -353,6 +355,7 @@ impl<'run> Compiler<'run> {
             is_copying: false,
             calling: None,
             conditioned_table: None,
+            conditioned_names: Vec::new(),
             domain_checks: 0,
             ends_in_query_with_calls: false,
             nodes: 0,

@@ -25,11 +25,14 @@ pub fn check_condition(table: &Arc<Table>, trigger: &Trigger, access: &mut dyn A
     let mut compiler = Compiler { bindings: Some(vec![]), ..Compiler::new(access) };
     let new_row = compiler.allocate(2);
     let source = trigger.condition.as_deref().unwrap_or("true");
-    let condition = compiler.under_search_path(None, |it| it.trigger_condition(table, source, new_row))?;
-    let reads = |slot| condition.has_part(&|part| part.as_slot() == Some(slot));
-    let is_computed =
-        |binding: &Binding| matches!(binding, Binding::Stored(_, at) if table.columns[*at].generation.is_some());
-    let problem = match (reads(new_row + 1), reads(new_row)) {
+    compiler.under_search_path(None, |it| it.trigger_condition(table, source, new_row))?;
+    // By the names as they are written, since constants may have ruled some out.
+    let named =
+        |row| compiler.conditioned_names.iter().filter(move |it| it.qualifier.as_ref().unwrap_or(&it.name) == row);
+    let is_computed = |name: &Name| {
+        table.generations().any(|(at, _)| name.qualifier.is_none() || table.columns[at].name == name.name)
+    };
+    let problem = match (named("old").next().is_some(), named("new").next().is_some()) {
         (true, _) | (_, true) if !trigger.is_for_each_row => {
             "statement trigger's WHEN condition cannot reference column values"
         }
@@ -39,7 +42,7 @@ pub fn check_condition(table: &Arc<Table>, trigger: &Trigger, access: &mut dyn A
         (_, true) if trigger.events.contains(&Event::Delete) => {
             "DELETE trigger's WHEN condition cannot reference NEW values"
         }
-        (_, true) if trigger.is_before && compiler.bindings.iter().flatten().any(is_computed) => {
+        (_, true) if trigger.is_before && named("new").any(is_computed) => {
             "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
         }
         _ => return Ok(compiler.unit.literals),
@@ -82,17 +85,19 @@ pub fn trigger_callee(table: &Table, trigger: &Trigger, overload: usize) -> Call
 }
 
 impl Compiler<'_> {
-    /// Those that a write of this `kind` fires.
-    pub fn triggers(&mut self, table: &Arc<Table>, kind: &WriteKind) -> Result<Option<Box<Triggers>>> {
+    /// Those that a write of this `kind` fires. `UPDATE OF` also goes by the columns that its statement assigns `elsewhere`.
+    pub fn triggers(
+        &mut self,
+        table: &Arc<Table>,
+        kind: &WriteKind,
+        elsewhere: &[usize],
+    ) -> Result<Option<Box<Triggers>>> {
         let is_brought_about = |trigger: &Trigger, event: Event| match event {
             Event::Insert => matches!(kind, WriteKind::Insert(_)),
             Event::Delete => kind.deletes(),
             Event::Update => kind.change().is_some_and(|change| {
-                // As in PostgreSQL, a generated column counts as assigned if a trigger may have changed what it reads.
-                let is_computed =
-                    |at: usize| table.columns[at].generation.is_some() && table.has_trigger_before_update();
                 let is_assigned =
-                    |&at: &usize| is_computed(at) || change.assignments.iter().any(|(column, _)| *column == at);
+                    |&at: &usize| elsewhere.contains(&at) || change.assignments.iter().any(|(column, _)| *column == at);
                 trigger.columns.is_empty() || trigger.columns.iter().any(is_assigned)
             }),
             Event::Truncate => false,
@@ -163,6 +168,7 @@ impl Compiler<'_> {
 
     /// In a `WHEN`, a field of `NEW` or `OLD` is a use of that column.
     pub fn bind_field(&mut self, name: &Name) {
+        self.conditioned_names.extend(self.conditioned_table.as_ref().map(|_| name.clone()));
         let table = self.conditioned_table.as_ref().filter(|_| name.qualifier.is_some());
         if let Some((serial, at)) = table.and_then(|table| Some((table.oid_serial(), table.column(&name.name)?))) {
             self.bind(|| Binding::Stored(serial, at));

@@ -10,7 +10,7 @@ use tidemark_value::{CastContext, Type};
 use super::scope::{Relation, Scope};
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Check, Identity, Index, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
+use crate::catalog::{Check, Identity, Index, Privilege, RowRule, Table, TableColumn, Trigger, VERSION, split_name};
 use crate::ddl::widens;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Assumptions, Change, Conflict, Expr, Insert, Slot, Unit, Write, WriteKind};
@@ -193,7 +193,7 @@ impl Compiler<'_> {
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         let (earlier_references, mark) = (self.references.len(), self.outlines.mark());
         let scan = self.scan(table.clone(), relation.first);
-        let change = self.change(&table, vec![relation.clone()], &written.change)?;
+        let change = self.change(&table, vec![relation.clone()], &written.change, true)?;
         if written.change.filter.is_some() || self.references.len() > earlier_references {
             self.require(Privilege::Select, &table);
         }
@@ -284,19 +284,25 @@ impl Compiler<'_> {
             column.name.clear();
         }
         let first = excluded.first;
-        Ok(Conflict::Update(first, self.change(table, vec![relation.clone(), excluded], change)?))
+        Ok(Conflict::Update(first, self.change(table, vec![relation.clone(), excluded], change, false)?))
     }
 
-    fn change(&mut self, table: &Table, relations: Vec<Relation>, written: &tree::Change) -> Result<Change> {
+    fn change(
+        &mut self,
+        table: &Table,
+        relations: Vec<Relation>,
+        written: &tree::Change,
+        is_update: bool,
+    ) -> Result<Change> {
         self.scopes.push(Scope::new(relations, "UPDATE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
-        let change = self.assign(table, &written.assignments)?;
+        let change = self.assign(table, &written.assignments, is_update)?;
         self.scopes.pop();
         Ok(Change { filter, ..change })
     }
 
-    /// A change without a condition.
-    pub fn assign(&mut self, table: &Table, written: &[(String, Written)]) -> Result<Change> {
+    /// A change without a condition. `is_update` is false for that of a `MERGE` or an `ON CONFLICT`.
+    pub fn assign(&mut self, table: &Table, written: &[(String, Written)], is_update: bool) -> Result<Change> {
         self.scope().clause = Some("UPDATE");
         let mut assignments: Vec<(usize, Expr)> = Vec::new();
         for (name, value) in written {
@@ -310,9 +316,11 @@ impl Compiler<'_> {
             assignments.push((column, self.column_value(table, value, &table.columns[column])?));
         }
         // These stand for the generated columns that follow, which are computed once the others have their new values.
+        // PostgreSQL spares any only in an UPDATE, and only if no trigger could change the row, be it disabled. `UPDATE OF` shows that.
+        let computes_all = !is_update || table.triggers().iter().any(Trigger::precedes_updates);
         for (at, generation) in table.generations() {
             let is_assigned = |column: &usize| assignments.iter().any(|(other, _)| other == column);
-            if !is_assigned(&at) && generation.reads.iter().any(is_assigned) {
+            if !is_assigned(&at) && (computes_all || generation.reads.iter().any(is_assigned)) {
                 assignments.push((at, Expr::NULL));
             }
         }
@@ -364,7 +372,7 @@ impl Compiler<'_> {
         let keeps_snapshot = self.uses.reads > reads;
         self.scopes.pop();
         let references = self.references(&table, &kind)?;
-        let triggers = self.triggers(&table, &kind)?;
+        let triggers = self.triggers(&table, &kind, &[])?;
         if let (Some(_), WriteKind::Update(scan, _) | WriteKind::Delete(scan, _)) = (&triggers, &mut kind) {
             // A trigger may turn the row down, or change it again.
             scan.expected_version = None;

@@ -152,13 +152,17 @@ impl Machine<'_> {
         if triggers.of(event, true, true).next().is_none() {
             return Ok(true);
         }
-        if event == Event::Update {
-            write.table.generations().for_each(|(at, _)| self.set(write.row + at, Value::Null));
-        }
         let row = self.row_as_value(write, triggers)?;
         let (mut new, old) = if event == Event::Delete { (Value::Null, row) } else { (row, old.clone()) };
         for firing in triggers.of(event, true, true) {
             if self.meets(triggers, firing, [&new, &old])? {
+                // For each trigger anew, since the one before may have returned `OLD`.
+                if let (Event::Update, Value::Record(record)) = (event, &mut new) {
+                    for (at, _) in write.table.generations() {
+                        let place = triggers.columns.iter().position(|&column| column == at);
+                        place.into_iter().for_each(|place| Arc::make_mut(record).values[place] = Value::Null);
+                    }
+                }
                 match self.fire(firing, self.linkage.clone(), [new, old.clone(), Value::Null, Value::Null])? {
                     Value::Null => return Ok(false),
                     returned => new = if event == Event::Delete { Value::Null } else { returned },

@@ -15,6 +15,7 @@ mod random_indexes;
 mod random_plans;
 mod random_schemas;
 mod random_scope;
+mod random_together;
 mod random_triggers;
 mod random_types;
 mod random_values;

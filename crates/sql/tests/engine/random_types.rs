@@ -24,25 +24,33 @@ pub struct Pair {
     pub random: Queries,
     postgres: Client,
     database: Database,
+    /// The changes since it started afresh, for the message of a difference.
+    history: Vec<String>,
     /// How many statements have succeeded, and failed.
     pub outcomes: [usize; 2],
 }
 
 impl Pair {
     pub fn new(server: &Server) -> Self {
-        Self { random: Queries::new(), postgres: server.connect().0, database: Database::new(""), outcomes: [0; 2] }
+        Self {
+            random: Queries::new(),
+            postgres: server.connect().0,
+            database: Database::new(""),
+            history: Vec::new(),
+            outcomes: [0; 2],
+        }
     }
 
     pub fn start_afresh(&mut self, schema: &str) {
         self.postgres.batch_execute(&format!("DROP SCHEMA public CASCADE; CREATE SCHEMA public; {schema}")).unwrap();
-        self.database = Database::new(schema);
+        (self.database, self.history) = (Database::new(schema), Vec::new());
     }
 
     pub fn read(&mut self, query: &str) {
         let expected = answer(&mut self.postgres, query);
         for plan in 0..2 {
             self.random.mislead(&mut self.database, plan);
-            assert_eq!(undone(&mut self.database, query), expected, "{query}");
+            assert_eq!(undone(&mut self.database, query), expected, "{query}\nafter {}", self.history.join(";\n"));
         }
         self.database.guesses = None;
     }
@@ -53,8 +61,10 @@ impl Pair {
         let is_about_data = |code: &str| code.len() == 5 && ["22", "23"].iter().any(|class| code.starts_with(class));
         assert!(
             ours == expected || is_about_data(&ours) && is_about_data(&expected),
-            "{statement}: {ours}, not {expected}"
+            "{statement}: {ours}, not {expected}\nafter {}",
+            self.history.join(";\n")
         );
+        self.history.push(statement.to_owned());
         self.outcomes[usize::from(is_about_data(&ours))] += 1;
         self.database.build_indexes(1);
     }

@@ -228,7 +228,26 @@ impl<'body, 'run> Body<'body, 'run> {
     }
 
     fn assign(&mut self, place: &Place, value: &Written) -> Result<Step> {
-        Ok(Step::Assign(self.compiler.target(place, place.column.of)?, self.value(value, place.column.of)?))
+        let mut target = self.compiler.target(place, place.column.of)?;
+        target.check.take_if(|_| self.has_type(value, &place.column));
+        Ok(Step::Assign(target, self.value(value, place.column.of)?))
+    }
+
+    /// Whether `value` comes from variables of that very type, and so is not checked against its domains again. It may be from
+    /// before a constraint, or a row with fields yet to be set.
+    fn has_type(&self, value: &Written, column: &Column) -> bool {
+        let has_type = |value| self.has_type(value, column);
+        match value {
+            Written::Name(name) => self
+                .compiler
+                .variable_value(name)
+                .is_some_and(|it| it.is_ok_and(|it| it.is_of(column.of, column.modifier))),
+            Written::Case { arms, otherwise, .. } => {
+                arms.iter().all(|(_, result)| has_type(result))
+                    && otherwise.as_deref().map_or(column.of.is_row(), has_type)
+            }
+            _ => false,
+        }
     }
 
     /// The step that `assign` makes of `value`. If that is a record, it stands for NULL while it has no row.
@@ -337,7 +356,11 @@ impl<'body, 'run> Body<'body, 'run> {
         let assign = |(index, place): (usize, &Place)| {
             let from = columns.get(index).unwrap_or(&place.column).of;
             self.compiler.note_conversion(from, place.column.of);
-            self.compiler.target(place, from)
+            let mut target = self.compiler.target(place, from)?;
+            let is_same = |column: &Column| (column.of, column.modifier) == (place.column.of, place.column.modifier);
+            let is_domain = matches!(place.column.modifier, Modifier::Domain(_));
+            target.check.take_if(|_| place.field.is_some() && is_domain && columns.get(index).is_some_and(is_same));
+            Ok(target)
         };
         places.iter().enumerate().map(assign).collect()
     }
