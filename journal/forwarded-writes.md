@@ -67,7 +67,9 @@ Directus then takes three minutes to make its schema, since each change of it ne
 ## What is left
 
 - A block on a busy row at its owner can lose without end, since it has no lease.
-- Advisory locks stay at the client's site, so a connection that holds one cannot forward. A job queue that relies on them must connect to the owner.
+- A connection that holds [the cluster's advisory locks](locks-from-another-port.md) can write only at their keeper. One with any other lock cannot forward.
+- dbt cannot work at a second port. It sends `TRUNCATE` and `INSERT` in one transaction, and `CREATE TABLE AS` from the home's rows. Both are DDL that needs the home, and
+  forwarded work never changes the schema. Temporary tables at the owner would not be enough, so they were not built.
 - A transaction that writes nothing asks its owners one after another, where it could ask all at once.
 - A dead host means `40003`, also under a request id, where the sender could repeat it.
 - The owner's `pg_stat_activity` does not list a forwarded transaction. `top` asks the senders.

@@ -69,4 +69,4 @@ A role with limited rights gets none: its table could stand in for one that a de
 ## What is left
 
 **Airflow's first `db migrate` gets `40001`.** One block asks the catalog whether a table exists, is told no, and later reads that table, which another connection has made meanwhile.
-No serial order has both answers. PostgreSQL allows it because its catalog is outside the serial order, so passing needs that same exception in the promise.
+No serial order has both answers. PostgreSQL allows it because its catalog is outside the serial order, so passing needs that same exception in the promise, which [a session can now ask for](outdated-lookups.md).

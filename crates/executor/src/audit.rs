@@ -51,6 +51,7 @@ impl Undone {
 pub(crate) struct Written {
     undone: Undone,
     pub has_rows: bool,
+    pub has_any: bool,
     rows: u64,
     /// See [`Report::large_writes`].
     pub large: Vec<(usize, u64)>,
@@ -63,11 +64,12 @@ pub fn is_large_write(rows: u64, rows_in_transaction: u64) -> bool {
 
 impl Written {
     pub fn new(calls: &[Call]) -> Self {
-        Self { undone: Undone::of(calls), has_rows: false, rows: 0, large: Vec::new() }
+        Self { undone: Undone::of(calls), has_rows: false, has_any: false, rows: 0, large: Vec::new() }
     }
 
     pub fn note(&mut self, call: usize, guard: &Guard) {
         self.has_rows |= guard.has_written_rows;
+        self.has_any |= guard.has_written_any;
         if self.undone.has(call) {
             return;
         }

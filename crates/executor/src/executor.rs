@@ -188,10 +188,15 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
         crate::claims::make(program, &mut report, access)?;
     }
     if program.commit && matches!(report.end, End::Done) {
+        let has_effects = report.has_written || report.needs_leader;
         let check = || {
-            program
-                .lock_holder
-                .map_or(Ok(()), |holder| advisory::require_holder(holder, &program.held_locks, access))?;
+            if let Some(holder) = program.lock_holder {
+                match program.locks_kept_at.unwrap_or(access.client_site()) {
+                    keeper if keeper == access.site() => advisory::require_holder(holder, &program.held_locks, access)?,
+                    keeper if has_effects => return Err(advisory::unprotected_write(keeper, access).into()),
+                    _ => {}
+                }
+            }
             let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
             let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
             zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))?;

@@ -31,8 +31,9 @@ pub(crate) fn admit(
     }
     // A ROLLBACK TO may be followed by an `Advance`, which writes only after a setval, and is then refused as that is.
     let is_statement = |input: &Input| {
-        use Input::{Advance, Compilation, Copy, FailedCompilation, Parameters, RowClaims};
+        use Input::{Advance, Claim, Compilation, Copy, FailedCompilation, Parameters, RowClaims};
         matches!(input, Parameters(_) | Copy(_) | Compilation | FailedCompilation | Advance(_) | RowClaims(_))
+            || matches!(input, Claim(claim) if claim.is_only_advisory())
     };
     if !program.calls.iter().all(|call| is_statement(&call.input) && !call.statement.changes_schema()) {
         return Err(errors::forwarded_change(here).into());

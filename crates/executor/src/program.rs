@@ -52,6 +52,9 @@ pub struct Program {
     pub lock_holder: Option<u64>,
     #[cbor(n(12), default)]
     pub held_locks: Vec<Lock>,
+    /// Set, from format 12 on, if another site than its client's keeps those. It can then write only there.
+    #[n(19)]
+    pub locks_kept_at: Option<tidemark_base::SiteId>,
     /// Set, from format 12 on, if it does not commit yet, and is to keep the rows that it claims. Its `seed` names it in those claims.
     #[n(14)]
     pub stays_open: Option<()>,
@@ -114,6 +117,12 @@ pub struct Call {
     /// The rows that it has taken with `SKIP LOCKED` or `NOWAIT`. From format 12 on.
     #[cbor(n(21), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
+    /// Set if its answer need hold no longer, under `tidemark.lookups_may_lapse`. It runs no more. From format 12 on.
+    #[n(22)]
+    pub has_lapsed: Option<()>,
+    /// Whether it and all before it have been answered from the catalogs alone, or from nothing at all.
+    #[cbor(skip)]
+    pub has_only_looked_up: bool,
     /// Set if its answer is computed in portions: how many of its rows have been, or `u64::MAX` once its end has. From format 12 on.
     #[n(24)]
     pub rows_seen: Option<u64>,
@@ -259,6 +268,9 @@ pub struct Report {
     /// Whether the transaction has notifications or claims, so that only the leader can commit it.
     #[cbor(skip)]
     pub needs_leader: bool,
+    /// Whether any call of the run has written, be it a row or the schema.
+    #[cbor(skip)]
+    pub has_written: bool,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -363,6 +375,9 @@ pub struct Answer {
     /// Whether its statement can write, and has written nothing. One that can only lock rows must have locked none.
     #[cbor(skip)]
     pub is_fruitless: bool,
+    /// See [`tidemark_sql::Description::is_lookup`].
+    #[cbor(skip)]
+    pub is_lookup: bool,
     #[cbor(skip)]
     pub can_change_rows: bool,
     #[cbor(skip)]
@@ -394,6 +409,7 @@ impl Program {
             process_id: 0,
             lock_holder: None,
             held_locks: Vec::new(),
+            locks_kept_at: None,
             stays_open: None,
             filled_stocks: BTreeSet::new(),
         }
@@ -536,6 +552,8 @@ impl Call {
             cursor_tables: None,
             shown: None,
             taken: None,
+            has_lapsed: None,
+            has_only_looked_up: false,
             rows_seen: None,
             may_be_cut: false,
             nesting: None,
@@ -595,6 +613,7 @@ impl Report {
             taken: None,
             has_claimed: false,
             needs_leader: false,
+            has_written: false,
         }
     }
 

@@ -71,6 +71,9 @@ impl Run<'_> {
         };
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             self.begin_step(program, index, from, access);
+            if call.has_lapsed.is_some() {
+                continue;
+            }
             if call.supply.is_some() || tally.draws.are_used() {
                 tally.draws.begin_statement(call.supply.as_deref());
             }
@@ -111,7 +114,12 @@ impl Run<'_> {
             answer.remainder = Remainder::of(answer, program, self.rights, access);
         }
         let needs_leader = self.finish(program, from, written.has_rows, access)?;
-        Ok(Report { large_writes: written.large, needs_leader, ..Report::new(answers, End::Done) })
+        Ok(Report {
+            large_writes: written.large,
+            needs_leader,
+            has_written: written.has_any,
+            ..Report::new(answers, End::Done)
+        })
     }
 
     /// Runs one call that draws nothing, without its program.
@@ -379,6 +387,7 @@ impl Run<'_> {
             locks_rows,
             can_write,
             is_fruitless: can_write && description.can_write && (description.can_change_rows || !has_locked_counter),
+            is_lookup: description.is_lookup,
             can_change_rows: description.can_change_rows,
             counters_seen,
             shown,

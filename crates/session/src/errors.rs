@@ -11,7 +11,7 @@ pub use tidemark_executor::errors::{
 };
 use tidemark_value::{SqlError, sqlstate};
 
-pub use self::forwarding::{kept_at_clients_site, not_owned, refused_at};
+pub use self::forwarding::{kept_elsewhere, locks_at_two_sites, not_owned, refused_at};
 
 /// `here` is this node's site.
 pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: impl Fn(Fragment) -> String) -> SqlError {
@@ -228,6 +228,13 @@ pub fn answer_changed(number: usize, row: Option<String>) -> SqlError {
     )
     .with_detail(format!("The answer to statement {number} of this transaction no longer holds."))
     .with_hint("Retry the transaction. One that is sent in one piece never gets this error.")
+}
+
+pub fn lookup_changed(number: usize) -> SqlError {
+    answer_changed(number, Some("the schema".into())).with_hint(
+        "Retry the transaction. If a migration tool cannot, add options=-c%20tidemark.lookups_may_lapse%3Don to its connection \
+         string. What its blocks first look up in the catalogs then need not hold.",
+    )
 }
 
 pub fn in_failed_transaction() -> SqlError {

@@ -2,12 +2,15 @@
 //!
 //! A run may come to nothing, and what a client is told must be what happened. So a lock is taken at once, and given back if the
 //! client is told that its statement never ran. It is released only once the run has concluded, and so after any commit.
+//!
+//! One site keeps all of a session's locks: its own, or the one that gives the whole cluster's. Only that site can tell at a commit
+//! that they are still held, so the session writes nowhere else.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_base::{Position, Tick, encoding};
-use tidemark_core::Outcome;
+use tidemark_base::{Position, SiteId, Tick, encoding};
+use tidemark_core::{Outcome, Request};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_sql::advisory::{Claim, ClaimResult, Holding, Lock, LockCall, locks_lost};
 use tidemark_sql::temporary::Room;
@@ -15,7 +18,7 @@ use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::job::TimeLimit;
 use crate::runner::Runner;
-use crate::transaction::Conclusion;
+use crate::transaction::{Cause, Conclusion};
 use crate::{Cancelled, Host, errors, request_for};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(2);
@@ -29,6 +32,8 @@ pub struct Locks<Repetition> {
     holds: Vec<Hold>,
     /// Its name at the site, for as long as it may have a row there.
     holder: Option<u64>,
+    /// The other site that has that row, if its own has not.
+    kept_at: Option<SiteId>,
     claims: u64,
     /// Whether its row may say more than `holds`.
     is_row_stale: bool,
@@ -62,6 +67,16 @@ pub struct LockDemand {
     pub request: Option<u64>,
 }
 
+/// What a session's commits rely on.
+#[derive(Default)]
+pub struct Held {
+    /// Its name at the site that keeps its locks, if it has any.
+    pub holder: Option<u64>,
+    pub locks: Vec<Lock>,
+    /// That site, unless it is its own.
+    pub kept_at: Option<SiteId>,
+}
+
 /// What came of a [`LockCall`].
 pub struct LockResult {
     pub has_succeeded: bool,
@@ -71,19 +86,26 @@ pub struct LockResult {
 
 impl<Repetition> Default for Locks<Repetition> {
     fn default() -> Self {
-        Self { holds: Vec::new(), holder: None, claims: 0, is_row_stale: false, renewal: None, may_have_undone: false }
+        Self {
+            holds: Vec::new(),
+            holder: None,
+            kept_at: None,
+            claims: 0,
+            is_row_stale: false,
+            renewal: None,
+            may_have_undone: false,
+        }
     }
 }
 
 impl<Repetition> Locks<Repetition> {
-    /// Its name at the site and its locks, if it has any.
     #[inline]
-    pub fn held(&self) -> (Option<u64>, Vec<Lock>) {
+    pub fn held(&self) -> Held {
         if self.holds.is_empty() {
-            return (None, Vec::new());
+            return Held::default();
         }
         let locks = Vec::from_iter(BTreeSet::from_iter(self.holds.iter().map(|hold| hold.lock)));
-        (self.holder.filter(|_| !locks.is_empty()), locks)
+        Held { holder: self.holder, locks, kept_at: self.kept_at }
     }
 
     /// A position after all that the earlier holders of its locks committed.
@@ -164,7 +186,7 @@ impl<Repetition> Locks<Repetition> {
     /// One that wants no further lock.
     fn claim(&mut self, holder: u64) -> Claim {
         self.claims += 1;
-        let ((_, held), requests) = (self.held(), self.holds.iter().filter_map(|hold| hold.request).collect());
+        let (held, requests) = (self.held().locks, self.holds.iter().filter_map(|hold| hold.request).collect());
         let holding = Holding { number: self.claims, held, requests, ..Holding::default() };
         Claim { holder, holding, wanted: None, now: Tick(0), request: None }
     }
@@ -174,7 +196,8 @@ impl<H: Host> Runner<H> {
     pub async fn call_lock(&mut self, demand: LockDemand, limit: &mut TimeLimit) -> Result<LockResult> {
         let LockDemand { index, call, request, .. } = demand;
         let has_succeeded = match call {
-            LockCall::Take { lock, is_for_transaction, waits } => {
+            LockCall::Take { lock, is_for_transaction, waits, keeper } => {
+                self.keep_locks_at(keeper.filter(|&site| site != self.location.site)).await?;
                 let lock = if lock == Room::WANTED { Room::new_lock(self.host.random()) } else { lock };
                 let mut overlaps = false;
                 let taken_at = match self.take_lock(lock, waits, demand, *limit, &mut overlaps).await {
@@ -211,6 +234,21 @@ impl<H: Host> Runner<H> {
         Ok(LockResult { has_succeeded, taken_at: None })
     }
 
+    /// Before it takes a lock at that site. None is its own.
+    async fn keep_locks_at(&mut self, site: Option<SiteId>) -> Result<()> {
+        if site == self.locks.kept_at {
+            return Ok(());
+        }
+        if !self.locks.holds.is_empty() {
+            let name =
+                |site: Option<SiteId>| self.location.plan.placement.site_name(site.unwrap_or(self.location.site));
+            return Err(errors::locks_at_two_sites(name(self.locks.kept_at), name(site)));
+        }
+        self.settle_locks().await;
+        (self.locks.holder, self.locks.kept_at) = (None, site);
+        Ok(())
+    }
+
     /// Makes the locks agree with what the client is about to be told. Its transaction had `answered` calls before this run.
     pub async fn conclude_lock_calls(&mut self, conclusion: &Conclusion, answered: usize) {
         for (index, answer) in (answered..).zip(conclusion.answers()) {
@@ -237,8 +275,8 @@ impl<H: Host> Runner<H> {
 
     async fn has_kept_locks(&mut self) -> bool {
         let Some(holder) = self.locks.holder else { return false };
-        let program = program_of(self.locks.claim(holder));
-        let outcome = self.host.submit(request_for(&program)).await.outcome;
+        let request = self.upkeep_of_locks(holder);
+        let outcome = self.host.submit(request).await.outcome;
         // The old renewal has too low a number now.
         self.renew_locks();
         matches!(outcome, Outcome::Finished(finished) if result_of(&finished.answer) == Ok(ClaimResult::Granted))
@@ -247,9 +285,9 @@ impl<H: Host> Runner<H> {
     /// Tells the site of the locks that have been given up. If it cannot be told, the next renewal does, or they run out.
     pub async fn settle_locks(&mut self) {
         let Some(holder) = self.locks.holder.filter(|_| self.locks.is_row_stale) else { return };
-        let program = program_of(self.locks.claim(holder));
-        if !matches!(self.host.submit(request_for(&program)).await.outcome, Outcome::Finished(_)) {
-            self.host.submit_and_forget(request_for(&program));
+        let request = self.upkeep_of_locks(holder);
+        if !matches!(self.host.submit(request.clone()).await.outcome, Outcome::Finished(_)) {
+            self.host.submit_and_forget(request);
         }
         self.locks.is_row_stale = false;
         self.renew_locks();
@@ -259,18 +297,31 @@ impl<H: Host> Runner<H> {
     pub fn abandon_locks(&mut self) {
         self.locks.release_if(|_| true);
         if let Some(holder) = self.locks.holder {
-            let program = program_of(self.locks.claim(holder));
-            self.host.submit_and_forget(request_for(&program));
+            let request = self.upkeep_of_locks(holder);
+            self.host.submit_and_forget(request);
         }
         self.locks = Locks::default();
     }
 
     fn renew_locks(&mut self) {
-        let (holder, held) = self.locks.held();
+        let Held { holder, locks, .. } = self.locks.held();
         self.locks.holder = holder;
-        self.watch.show_locks(held, None);
-        let program = self.locks.holder.map(|holder| program_of(self.locks.claim(holder)));
-        self.locks.renewal = program.map(|program| self.host.repeat(request_for(&program), RENEW_INTERVAL));
+        self.watch.show_locks(locks, None);
+        let request = holder.map(|holder| self.upkeep_of_locks(holder));
+        self.locks.renewal = request.map(|request| self.host.repeat(request, RENEW_INTERVAL));
+    }
+
+    /// Tells the site which locks it has.
+    fn upkeep_of_locks(&mut self, holder: u64) -> Request {
+        let claim = self.locks.claim(holder);
+        self.request_for_claim(claim)
+    }
+
+    fn request_for_claim(&self, claim: Claim) -> Request {
+        let (call, forward_to) = (Call::new(Statement::plain(""), Input::Claim(Box::new(claim))), self.locks.kept_at);
+        // Another site takes only this role's word.
+        let identity = self.identity.clone().filter(|_| forward_to.is_some());
+        Request { forward_to, ..request_for(&Program { identity, ..Program::of(call) }) }
     }
 
     /// Gives the position at which it was granted, if it was. `overlaps` is set while its holder has the same request id.
@@ -288,14 +339,14 @@ impl<H: Host> Runner<H> {
         }
         // Each try renews the locks that it has.
         self.locks.renewal = None;
-        self.watch.show_locks(self.locks.held().1, waits.then_some(lock));
+        self.watch.show_locks(self.locks.held().locks, waits.then_some(lock));
         let (holder, mut now) = (*self.locks.holder.get_or_insert_with(|| self.host.random()), None);
         let began = self.host.now();
         loop {
             let mut claim =
                 Claim { wanted: Some(lock), now: now.unwrap_or(Tick(0)), request, ..self.locks.claim(holder) };
             claim.holding.awaited = waits.then_some(lock);
-            let submission = self.submit(request_for(&program_of(claim)), limit).await;
+            let submission = self.submit(self.request_for_claim(claim), limit).await;
             match submission.outcome {
                 _ if submission.was_cancelled => return Err(errors::cancelled()),
                 Outcome::Finished(finished) => {
@@ -321,6 +372,9 @@ impl<H: Host> Runner<H> {
                         return Err(SqlError::new(sqlstate::LOCK_NOT_AVAILABLE, message));
                     }
                 }
+                Outcome::Refused(refusal) if let Some(site) = self.locks.kept_at => {
+                    return Err(self.explain(&Cause::RefusedAt(site, refusal)));
+                }
                 Outcome::Refused(refusal) => return Err(self.explain_refusal(&refusal)),
                 Outcome::Unknown => {}
             }
@@ -331,10 +385,6 @@ impl<H: Host> Runner<H> {
             }
         }
     }
-}
-
-fn program_of(claim: Claim) -> Program {
-    Program::of(Call::new(Statement::plain(""), Input::Claim(Box::new(claim))))
 }
 
 fn result_of(answer: &[u8]) -> Result<ClaimResult> {

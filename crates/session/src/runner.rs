@@ -545,6 +545,7 @@ impl<H: Host> Runner<H> {
                 self.host.record(Metric::Refused(refusal));
                 errors::refused_at(refusal, &self.plan(), [self.location.site, *site], |it| self.table_name(it))
             }
+            Cause::AnswerChanged { call, is_outrun_lookup: true, .. } => errors::lookup_changed(call + 1),
             Cause::AnswerChanged { call, row, .. } => {
                 let row = row.as_ref().and_then(|key| self.peek(|access| self.describe_row(key, access))?.ok());
                 errors::answer_changed(call + 1, row)

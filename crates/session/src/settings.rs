@@ -9,9 +9,10 @@ use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
     ASSIGNED_SCOPE, AT, AWAIT_STANDBY, BUSY_COLUMNS, COUNTERS, DIRECT_CONNECTION, HOLD_WRITES, INHERITED,
-    KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE,
-    TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS,
-    WRITE_TIME, ZONE_UNLIKE_UTC, changed, check_free, inherited, known, logged_duration, parse_duration, show_duration,
+    KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT, LOOKUPS_MAY_LAPSE, PREFER_LEADER, RESTORING,
+    ROW_SECURITY, SCOPE, TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES,
+    WRITE_OWNERS, WRITE_TIME, ZONE_UNLIKE_UTC, changed, check_free, inherited, known, logged_duration, parse_duration,
+    show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -37,6 +38,7 @@ pub struct Settings {
     has_own_max_lag: bool,
     inherited_scope: tidemark_base::Scope,
     pub may_hold_writes: bool,
+    pub lookups_may_lapse: bool,
     /// Whether the client has asked for a replication connection.
     pub is_replication: bool,
     pub awaits_standby: bool,
@@ -169,6 +171,7 @@ impl Settings {
             "tidemark.at" => self.at = given.map(|at| parse_position(name, at)).transpose()?,
             "tidemark.request_id" => self.request_id = given.map(str::to_owned),
             HOLD_WRITES => self.may_hold_writes = parse_bool(name, value)?,
+            LOOKUPS_MAY_LAPSE => self.lookups_may_lapse = parse_bool(name, value)?,
             AWAIT_STANDBY => self.awaits_standby = parse_bool(name, value)?,
             DIRECT_CONNECTION => {
                 let hint = "Leave it out, and send each request id with its transaction.";
@@ -300,6 +303,7 @@ impl Settings {
             "tidemark.at" => self.at.map(|at| at.to_string()).unwrap_or_default(),
             "tidemark.request_id" => self.request_id.clone().unwrap_or_default(),
             HOLD_WRITES => show_bool(self.may_hold_writes),
+            LOOKUPS_MAY_LAPSE => show_bool(self.lookups_may_lapse),
             AWAIT_STANDBY => show_bool(self.awaits_standby),
             "statement_timeout" => show_duration(self.statement_timeout.unwrap_or_default()),
             "idle_in_transaction_session_timeout" => {

@@ -1,4 +1,5 @@
 //! Advisory locks, which exclude the other sessions of one site. Under the scope `all`, only [one site](tidemark_base::ClusterView::keeper_of_locks) gives any.
+//! It also gives them to the sessions of the sites whose writes it accepts. Those then commit only there, where their rows can be checked.
 //!
 //! A lock outlasts runs and transactions, so no run takes one. It asks its session to, as it asks for [values](crate::Draws), and
 //! the next run is told the result. Each session that holds any has one row, which lists them all and is changed only by a
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Direction, Fragment, LayoutId, Row, TableId, Tick, encoding};
+use tidemark_base::{Access, Direction, Fragment, LayoutId, Row, SiteId, TableId, Tick, encoding};
 
 use crate::catalog;
 use crate::error::{Result, SqlError, fail, sqlstate};
@@ -51,6 +52,9 @@ pub enum LockCall {
         is_for_transaction: bool,
         #[n(2)]
         waits: bool,
+        /// From format 12 on, for a lock of the whole cluster: the site that gives it. The session's own gives any other.
+        #[n(3)]
+        keeper: Option<SiteId>,
     },
     #[n(1)]
     Release(#[n(0)] Lock),
@@ -130,7 +134,7 @@ impl Lock {
 impl LockCall {
     pub(crate) fn for_table(mode: u8, waits: bool) -> Self {
         let lock = Lock { key: (0, None), is_shared: false, table_mode: Some(mode) };
-        Self::Take { lock, is_for_transaction: true, waits }
+        Self::Take { lock, is_for_transaction: true, waits, keeper: None }
     }
 
     /// What the function of this name does with some lock.
@@ -145,7 +149,7 @@ impl LockCall {
             "pg_advisory_unlock" => return Some(Self::Release(lock)),
             _ => return None,
         };
-        Some(Self::Take { lock, is_for_transaction, waits })
+        Some(Self::Take { lock, is_for_transaction, waits, keeper: None })
     }
 
     pub(crate) fn with_key(mut self, key: (i64, Option<i64>)) -> Self {
@@ -161,11 +165,20 @@ impl LockCall {
 }
 
 impl Claim {
+    /// Whether it names no table's lock and no room, as one from another site must not.
+    pub fn is_only_advisory(&self) -> bool {
+        self.holding.held.iter().chain(&self.wanted).all(|lock| lock.table_mode.is_none())
+    }
+
     pub fn make(&self, access: &mut dyn Access) -> Result<ClaimResult> {
         let (key, mut holding) = (holder_key(self.holder, access), self.holding.clone());
         let lease_key = lease_key(&key);
         let stored = valid_holding(&key, access)?;
         holding.keepers_turn = turn_as_keeper(access);
+        // The run that asked for it went by its own site's log, which may lag.
+        if self.wanted.is_some() && holding.keepers_turn.is_none() && access.client_site() != access.site() {
+            return Err(crate::scope::locks_are_moving().into());
+        }
         let had_room = stored.as_ref().and_then(|stored| Room::among(&stored.held));
         let lease = access.get(&lease_key)?.map(|row| decode(&row.value)).transpose()?;
         match lease.as_ref().or(stored.as_ref()).filter(|_| stored.is_some()) {
@@ -270,6 +283,18 @@ pub fn require_holder(holder: u64, locks: &[Lock], access: &mut dyn Access) -> R
     let holding = valid_holding(&holder_key(holder, access), access)?;
     let has_all = holding.is_some_and(|holding| locks.iter().all(|lock| holding.held.contains(lock)));
     if has_all { Ok(()) } else { Err(locks_lost().into()) }
+}
+
+/// For a write at `access`'s site by a session whose locks are kept at another, which may have given them to others by now.
+pub fn unprotected_write(keeper: SiteId, access: &dyn Access) -> SqlError {
+    let [here, keeper] = [access.site(), keeper].map(|site| access.placement().site_name(site));
+    let message = format!(
+        "site {here}, where this transaction writes, cannot check the advisory locks that it holds at {keeper}"
+    );
+    fail(sqlstate::NO_COPY_HELD, message).with_hint(format!(
+        "Nothing was written. Connect to {keeper} for a migration. For a lock among the sessions of {here} alone, SET {} = 'own'.",
+        crate::setting::SCOPE
+    ))
 }
 
 /// A void row is left to run out, like that of a session that has gone.

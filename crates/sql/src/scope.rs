@@ -1,6 +1,6 @@
 //! What a [`Scope`] covers at this site, and the errors for what lies outside it. docs/scope.md has the rules.
 
-use tidemark_base::{Access, Fragment, OwnerId, Scope};
+use tidemark_base::{Access, Format, Fragment, OwnerId, Scope, SiteId};
 use tidemark_value::ChangedSettings;
 
 use crate::catalog::Table;
@@ -55,19 +55,27 @@ pub fn require_whole(scope: Scope, table: &Table, what: &str, access: &dyn Acces
 }
 
 /// Under `all` a lock excludes the whole cluster. A shared one must keep an exclusive one out, so it is taken in the same place.
-pub fn require_keeper_of_locks(scope: Scope, access: &dyn Access) -> Checked<()> {
-    let keeper = access.keeper_of_locks().map(|keeper| keeper.site);
-    if scope != Scope::All || keeper == Some(access.client_site()) {
-        return Ok(());
+pub fn keeper_of_locks(scope: Scope, access: &dyn Access) -> Checked<Option<SiteId>> {
+    if scope != Scope::All {
+        return Ok(None);
     }
-    let Some(keeper) = keeper else {
-        let message = "a change of the cluster is moving the advisory locks for the whole cluster to another site";
-        return Err(fail(sqlstate::NO_COPY_HELD, message).with_hint("Try again when it has ended."));
-    };
-    let [here, keeper] = [access.client_site(), keeper].map(|site| access.placement().site_name(site));
+    let (placement, client) = (access.placement(), access.client_site());
+    let keeper = access.keeper_of_locks().ok_or_else(locks_are_moving)?.site;
+    let owner = placement.owner_of(keeper);
+    if keeper == client || access.destination(Fragment::private(owner)) == Some(keeper) {
+        return Ok(Some(keeper).filter(|_| access.format() >= Format::TWELVE));
+    }
+    let [here, keeper] = [client, keeper].map(|site| placement.site_name(site));
     let message = format!("advisory locks for the whole cluster are taken at {keeper}, and this is {here}");
-    Err(fail(sqlstate::NO_COPY_HELD, message)
-        .with_hint(format!("Connect to {keeper}. For a lock among the sessions of {here} alone, SET {SCOPE} = 'own'.")))
+    Err(fail(sqlstate::NO_COPY_HELD, message).with_hint(format!(
+        "Connect to {keeper}. For a lock among the sessions of {here} alone, SET {SCOPE} = 'own'. To take it from here, for writes \
+         of {keeper}'s rows, add `{keeper} = [\"{here}\"]` under [accepts_writes] in the cluster file."
+    )))
+}
+
+pub fn locks_are_moving() -> SqlError {
+    let message = "a change of the cluster is moving the advisory locks for the whole cluster to another site";
+    fail(sqlstate::NO_COPY_HELD, message).with_hint("Try again when it has ended.")
 }
 
 /// For a statement that could match rows of the `missing` owners.

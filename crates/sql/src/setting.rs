@@ -94,6 +94,13 @@ pub const PREFER_LEADER: &str = "tidemark.prefer_leader";
 /// While it is on, a long write whose rows keep changing may make any number of other writes wait, instead of being refused.
 pub const HOLD_WRITES: &str = "tidemark.hold_writes";
 
+/// While it is on, a block that has only read the catalogs may go on to a newer table, and those answers then need not hold.
+///
+/// That lets Airflow make its first migration, which asks in an open block for tables that it then makes on another connection. It is
+/// off because such a block is two transactions in the serial order, and not one. Turn it on only for a tool that stops at that
+/// `40001`, in its own connection string. See `journal/outdated-lookups.md`.
+pub const LOOKUPS_MAY_LAPSE: &str = "tidemark.lookups_may_lapse";
+
 /// A list of columns. See [`crate::counters`].
 pub const COUNTERS: &str = "tidemark.counters";
 /// See `run/busy_columns.rs`.
@@ -225,6 +232,7 @@ pub const KNOWN: &[Known] = &[
     quiet(COUNTERS, Kind::Free("")),
     quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),
+    quiet(LOOKUPS_MAY_LAPSE, Kind::Field("off")),
     quiet("tidemark.max_lag", Kind::Field("")),
     quiet("tidemark.position", Kind::Session),
     quiet(PREFER_LEADER, Kind::Constant("off")),

@@ -74,11 +74,18 @@ pub fn not_owned(
     error.with_hint(format!("{hint} {accepting}{upgrade} {ONE_OWNER}"))
 }
 
-pub fn kept_at_clients_site(owner: &str) -> SqlError {
+pub fn kept_elsewhere(owner: &str) -> SqlError {
     let message = format!(
-        "site {owner}, where this transaction must run, cannot check this site's advisory locks or connections"
+        "site {owner}, where this transaction must run, cannot check another site's locks, temporary tables or connections"
     );
     SqlError::new(sqlstate::NO_COPY_HELD, message).with_hint(format!("Do without them, or connect to {owner}."))
+}
+
+pub fn locks_at_two_sites(kept_at: &str, wanted_at: &str) -> SqlError {
+    let message = format!("this session holds locks at {kept_at}, and so can take none at {wanted_at}");
+    SqlError::new(sqlstate::NO_COPY_HELD, message)
+        .with_detail("LOCK TABLE and temporary tables take locks at the client's own site.")
+        .with_hint("Release those first, or use another connection.")
 }
 
 fn two_sites(what: String) -> SqlError {

@@ -70,6 +70,8 @@ pub enum Cause {
         call: usize,
         row: Option<Bytes>,
         retry_hint: Option<Box<RetryHint>>,
+        /// Whether `tidemark.lookups_may_lapse` would have let it go on.
+        is_outrun_lookup: bool,
     },
     /// The statement was prepared under another schema than the one at the position where it ran.
     StaleStatement(Arc<Statement>, SqlError),

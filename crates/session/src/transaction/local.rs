@@ -73,6 +73,7 @@ impl Transaction {
         attempt: &Attempt,
     ) -> Progress<LocalResult> {
         if has_caught_up && self.has_older_schema_than(attempt.view) {
+            self.outrun_lookups();
             self.restart_from(attempt.view.position());
         }
         self.follow_window(attempt.view);

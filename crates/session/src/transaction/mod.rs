@@ -35,6 +35,7 @@ mod draft;
 mod drawing;
 mod interactive;
 mod local;
+mod lookups;
 mod nested;
 mod refresh;
 mod retry_hint;
@@ -50,7 +51,7 @@ use tidemark_base::{Fragment, Moment, OwnerId, Position, SiteId, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest, SchemaVersion};
 use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Input, Program, Read, Statement, errors};
 use tidemark_sql::Rights;
-use tidemark_sql::advisory::{Lock, LockCall};
+use tidemark_sql::advisory::LockCall;
 use tidemark_sql::setting::{COUNTERS, changed};
 use tidemark_value::{ChangedSettings, Result, SqlError, Timestamp, sqlstate};
 
@@ -66,6 +67,7 @@ use crate::forecast::BlockKind;
 use crate::habits::Habit;
 use crate::job::INLINE_BYTES_MAX;
 use crate::known::Known;
+use crate::locks::Held;
 use crate::settings::Settings;
 use tidemark_base::Reservation;
 
@@ -163,6 +165,10 @@ struct Demands {
     has_new_max_lag: bool,
     /// `tidemark.hold_writes`.
     may_hold_writes: bool,
+    /// Whether any call was made without `tidemark.lookups_may_lapse`.
+    lookups_must_hold: bool,
+    /// Whether its snapshot has moved for a newer name, after nothing but look-ups that must hold.
+    has_outrun_lookups: bool,
     /// The settings of its first call under `tidemark.counters`.
     counters: Option<Arc<ChangedSettings>>,
     awaits_standby: bool,
@@ -230,6 +236,8 @@ impl Transaction {
                 latest_max_lag: None,
                 has_new_max_lag: false,
                 may_hold_writes: false,
+                lookups_must_hold: false,
+                has_outrun_lookups: false,
                 counters: None,
                 awaits_standby: false,
                 rehearses_for: None,
@@ -286,6 +294,7 @@ impl Transaction {
         demands.read.freshness = demands.read.freshness.and(settings.freshness);
         demands.timeout = demands.timeout.into_iter().chain(settings.statement_timeout).min();
         demands.may_hold_writes |= settings.may_hold_writes;
+        demands.lookups_must_hold |= !settings.lookups_may_lapse;
         call.delay_micros = arrived.since(self.began).as_micros() as u64;
         call.read_only |= demands.exactly_at.is_some();
         self.awaits_request_id |= settings.request_id.is_some();
@@ -320,9 +329,9 @@ impl Transaction {
         self.answered_at = Some(now);
     }
 
-    /// It will commit only if `holder` still has the `locks`.
-    pub fn set_locks(&mut self, (holder, locks): (Option<u64>, Vec<Lock>)) {
-        (self.program.lock_holder, self.program.held_locks) = (holder, locks);
+    /// It will commit only if its session still has these.
+    pub fn set_locks(&mut self, Held { holder, locks, kept_at }: Held) {
+        (self.program.lock_holder, self.program.held_locks, self.program.locks_kept_at) = (holder, locks, kept_at);
     }
 
     /// Keeps it at or after a position. Unlike the connection's last position, this holds when a copy has stalled.
@@ -472,7 +481,11 @@ impl Transaction {
     fn note_answered(&mut self, answers: &mut [Answer]) {
         assert_eq!(answers.len(), self.unanswered().len(), "a run that is done has answered every call");
         let interactive = self.interactive.as_mut().expect("answers before the end come from a snapshot");
+        let mut has_only_looked_up = self.answered == 0 || self.program.calls[self.answered - 1].has_only_looked_up;
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
+            has_only_looked_up =
+                has_only_looked_up && (answer.is_lookup || answer.notes.reads.is_empty() && call.statement.is_ping());
+            call.has_only_looked_up = has_only_looked_up;
             interactive.note_answered(answer);
             call.see(answer);
             call.won = answer.won.take().map(Box::new);
@@ -578,7 +591,7 @@ impl Transaction {
                 Box::new(RetryHint { first: first.statement.clone(), remedy: remedy(Arc::new(rehearsal)) })
             })
         };
-        Cause::AnswerChanged { call, row, retry_hint }
+        Cause::AnswerChanged { call, row, retry_hint, is_outrun_lookup: self.is_outrun_lookup(call) }
     }
 
     /// The rows that its retry queues for, if a replay that read `reads` has lost, most likely for the `culprit`. There may be too

@@ -483,7 +483,8 @@ impl Execution {
             return State::failed(SqlError::unsupported(what, "Try that in a transaction of its own."));
         }
         let (forward_to, freshness) = (self.transaction.route.site(), self.transaction.freshness_to_send());
-        if let Some(site) = forward_to.filter(|_| self.transaction.program.lock_holder.is_some()) {
+        let Program { lock_holder, locks_kept_at, .. } = self.transaction.program;
+        if let Some(site) = forward_to.filter(|_| lock_holder.is_some() && locks_kept_at != forward_to) {
             return self.kept_from(site);
         }
         if self.lacks_referral() {

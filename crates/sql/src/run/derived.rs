@@ -49,7 +49,7 @@ impl Machine<'_> {
     pub fn require_room(&mut self, name: &Name) -> Result {
         if ddl::temporary::is_new_temporary(name) && !self.access.has_temporary_tables() {
             Catalog::new(self.access).require_format_12("a temporary table")?;
-            self.lock(LockCall::Take { lock: Room::WANTED, is_for_transaction: false, waits: true })?;
+            self.lock(LockCall::Take { lock: Room::WANTED, is_for_transaction: false, waits: true, keeper: None })?;
         }
         Ok(())
     }

@@ -170,14 +170,16 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    pub fn lock(&mut self, call: LockCall) -> Result<Value> {
+    pub fn lock(&mut self, mut call: LockCall) -> Result<Value> {
         // Taking a lock, and each try at it, is a commit at the leader, where a reader has no business.
         if matches!(call, LockCall::Take { .. }) && self.level == Group::Reader {
             return Err(Group::Writer.denied().into());
         }
         // The two rules keep other sites' transactions apart from those that lock a table.
-        if matches!(call, LockCall::Take { lock, .. } if lock.table_mode.is_none()) {
-            crate::scope::require_keeper_of_locks(self.scope, self.access)?;
+        if let LockCall::Take { lock, keeper, .. } = &mut call
+            && lock.table_mode.is_none()
+        {
+            *keeper = crate::scope::keeper_of_locks(self.scope, self.access)?;
         }
         if self.rows_left == Some(0) {
             let hint = "Fetch all the rows at once, or put a LIMIT in the query.";

@@ -1,6 +1,7 @@
 //! What sessions add to PostgreSQL's behaviour: replay at COMMIT, request ids, positions and freshness.
 
 mod claims;
+mod distant_locks;
 mod early_draws;
 mod feed;
 mod forwarding;
@@ -10,6 +11,7 @@ mod lanes;
 mod limits;
 mod locks;
 mod long_scans;
+mod lookups;
 mod messages;
 mod new_storage;
 mod notifications;

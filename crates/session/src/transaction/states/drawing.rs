@@ -3,12 +3,12 @@
 use tidemark_base::Moment;
 use tidemark_executor::RequestId;
 use tidemark_sql::activity::{Errand, ErrandsDone};
-use tidemark_sql::advisory::{Lock, LockCall};
+use tidemark_sql::advisory::LockCall;
 use tidemark_sql::{Demand, LastValues};
 use tidemark_value::{SqlError, sqlstate};
 
 use super::{Execution, Running, State, outranks_refusal};
-use crate::locks::{LockDemand, LockResult};
+use crate::locks::{Held, LockDemand, LockResult};
 use crate::sequences::Drawn;
 use crate::transaction::drawing::Shortfalls;
 use crate::transaction::{Cause, Transaction};
@@ -45,13 +45,7 @@ impl Drawing {
         parse_duration("lock_timeout", changed(settings, "lock_timeout")?).ok()
     }
 
-    pub fn resume_after_lock(
-        mut self,
-        call: LockCall,
-        result: LockResult,
-        held: (Option<u64>, Vec<Lock>),
-        now: Moment,
-    ) -> State {
+    pub fn resume_after_lock(mut self, call: LockCall, result: LockResult, held: Held, now: Moment) -> State {
         let transaction = &mut self.execution.transaction;
         let ended = transaction.wall_clock_at(now);
         self.shortfalls.truncate(1);

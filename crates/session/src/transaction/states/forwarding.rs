@@ -3,7 +3,8 @@
 use tidemark_base::{Fragment, OwnerId, SiteId, Stop, encoding};
 use tidemark_core::{Outcome, Refusal, Request};
 use tidemark_executor::{Call, DroppedCalls, End, Program, Report, RequestId};
-use tidemark_sql::{Demand, Rights};
+use tidemark_sql::advisory::LockCall;
+use tidemark_sql::{Demand, Rights, Shortfall};
 
 use super::{CheckingRequestId, Drawing, Execution, FinishedRun, Running, State};
 use crate::transaction::{Cause, Conclusion, Ending, Receipt};
@@ -49,9 +50,9 @@ impl Execution {
         refused_at(away, Refusal::Unreachable(away.unwrap_or(self.transaction.location.site)))
     }
 
-    /// It must run at `site`, but relies on what only its own has.
+    /// It must run at `site`, but relies on what only another has.
     pub(super) fn kept_from(self, site: SiteId) -> State {
-        State::failed(errors::kept_at_clients_site(self.transaction.location.plan.placement.site_name(site)))
+        State::failed(errors::kept_elsewhere(self.transaction.location.plan.placement.site_name(site)))
     }
 
     /// Takes the report of such a run.
@@ -69,7 +70,7 @@ impl Execution {
                 End::Done | End::Failed(_) if self.ending == Ending::StayOpen => {
                     self.transaction.note_run_away(run.receipt.position, &run.report.answers)
                 }
-                End::NeedsValues(lacks) if lacks.iter().any(|(_, it)| it.lock.is_some() || it.errand.is_some()) => {
+                End::NeedsValues(lacks) if lacks.iter().any(|(_, it)| is_kept_elsewhere(it, site)) => {
                     return self.kept_from(site);
                 }
                 _ => {}
@@ -218,6 +219,11 @@ impl AskingOwners {
     fn question(&self) -> (SiteId, bool) {
         *self.questions.last().expect("it ends with its last question")
     }
+}
+
+/// Whether a run at `site` lacks something that it could not check there.
+fn is_kept_elsewhere(lack: &Shortfall, site: SiteId) -> bool {
+    lack.errand.is_some() || matches!(lack.lock, Some(LockCall::Take { keeper, .. }) if keeper != Some(site))
 }
 
 /// With no `site`, the refusal is its own site's.

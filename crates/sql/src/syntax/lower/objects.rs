@@ -110,7 +110,9 @@ impl Lowering<'_> {
         let value = match self.set(required(set)?)? {
             Command::Set { name, value, .. } if name == TEXT_KEYS_NAME_OWNERS => value,
             Command::Reset(name) if name.as_ref().is_none_or(|name| name == TEXT_KEYS_NAME_OWNERS) => None,
-            Command::Set { name, .. } if name == crate::setting::COUNTERS => {
+            Command::Set { name, .. }
+                if [crate::setting::COUNTERS, crate::setting::LOOKUPS_MAY_LAPSE].contains(&&*name) =>
+            {
                 let hint = "It changes what a read promises, so each application must ask for it: with SET, or with options=-c in its connection string.";
                 return Err(unsupported(format!("storing {name} for a role or the database"), hint));
             }
