@@ -107,7 +107,9 @@ impl LostSite {
             let may_leave_no_trace = self.absent.contains(bytes) || self.is_orphan(&key);
             let is_old_deletion = n.is_none() && may_leave_no_trace && !self.is_gathered_by(position);
             // A survivor may have read it in an earlier copy.
-            let is_old_row = remains.was_ever_copied(bytes, position) && self.is_deleted_without_trace(bytes, position);
+            let is_gone = self.is_orphan(&key) && !self.is_gathered_by(position)
+                || self.is_deleted_without_trace(bytes, position);
+            let is_old_row = remains.was_ever_copied(bytes, position) && is_gone;
             has_left_some |= has_arrived && !remains.may_have_vanished(fragment);
             if has_arrived || is_old_deletion || is_old_row {
                 match n {
