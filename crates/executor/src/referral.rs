@@ -41,6 +41,9 @@ pub enum Referring {
     /// At the owner. The program has no calls.
     #[n(2)]
     Withdraw(#[n(0)] Referral),
+    /// Like `After`, for an owner that has given the first attempt's answer. That a copy shows the attempt is then no reason to stop.
+    #[n(3)]
+    Answered(#[n(0)] Vec<Referral>, #[n(1)] SiteId),
 }
 
 #[derive(Encode, Decode)]
@@ -61,14 +64,16 @@ pub(crate) fn take_step(id: &RequestId, program: &Program, access: &mut dyn Acce
             let is_withdrawn = read(id, program, [here, from], access)?.is_some_and(|row| row.number >= number);
             return Ok(is_withdrawn.then(|| Report::failed(errors::request_overtaken())));
         }
-        Some(Referring::After(_, Some(to))) => match standing(id, program, Some(to), access)? {
+        Some(Referring::After(_, Some(to)) | Referring::Answered(_, to)) => match standing(id, program, Some(to), access)? {
             Some(report) => return Ok(Some(report)),
             // By the clock, it is also above a withdrawal that outlives this site's row.
             None => (here, to, program.now.0),
         },
         Some(Referring::Withdraw(Referral { from, number, .. })) => (from, here, number),
     };
-    if let Some(refusal) = id.look_elsewhere(program.identity.as_deref(), true, access)? {
+    if !matches!(id.referring, Some(Referring::Answered(..)))
+        && let Some(refusal) = id.look_elsewhere(program.identity.as_deref(), true, access)?
+    {
         return Ok(Some(refusal));
     }
     let last = read(id, program, [here, from], access)?.map(|row| row.number.saturating_add((from == here).into()));
@@ -84,7 +89,10 @@ pub(crate) fn standing(
     owner: Option<SiteId>,
     access: &mut dyn Access,
 ) -> Result<Option<Report>, Stop> {
-    let withdrawn = if let Some(Referring::After(withdrawn, _)) = &id.referring { &withdrawn[..] } else { &[] };
+    let withdrawn = match &id.referring {
+        Some(Referring::After(withdrawn, _) | Referring::Answered(withdrawn, _)) => &withdrawn[..],
+        _ => &[],
+    };
     let (here, placement) = (access.site(), access.placement());
     let homes = Vec::from_iter(placement.homes_written_by(here).filter(|&it| has_ids_of(placement, here, it)));
     for from in homes {

@@ -488,7 +488,7 @@ impl Execution {
             return self.kept_from(site);
         }
         if self.lacks_referral() {
-            return self.refer(None);
+            return self.refer();
         }
         let request_id = self.request_id().map(|it| it.referring(self.referrals.for_run_at(forward_to)));
         let is_under_way = self.transaction.has_answered();

@@ -75,7 +75,7 @@ impl Execution {
                 }
                 _ => {}
             }
-            return self.conclude(run);
+            return self.conclude_from(site, run);
         }
         // It has gone there for its claims, and goes on with a snapshot that has the rows as it was given them.
         if self.ending == Ending::StayOpen {
@@ -204,8 +204,7 @@ impl AskingOwners {
                 receipt.note_ran_at(site);
                 self.execution.transaction.note_repeat_at(site);
                 self.execution.transaction.is_repeating |= matches!(report.end, End::NeedsValues(_));
-                let (is_repeat, run) = (matches!(report.end, End::Repeat(..)), FinishedRun { report, receipt });
-                return if is_repeat { self.execution.refer(Some(run)) } else { self.execution.conclude(run) };
+                return self.execution.conclude_from(site, FinishedRun { report, receipt });
             }
             Err(_) => return State::failed(errors::internal("the owner's answer cannot be read")),
         }

@@ -17,6 +17,8 @@ const WITHDRAWALS_MAX: usize = 8;
 pub(super) struct Referrals {
     own: Option<Referral>,
     withdrawn: Vec<Referral>,
+    /// The first attempt's answer, which an owner has given, until its own site has logged that.
+    repeated: Option<Box<FinishedRun>>,
 }
 
 /// Its own site is referring its request id to an owner, or an owner is withdrawing a referral. No calls have been sent.
@@ -25,8 +27,6 @@ pub struct MovingRequestId {
     withdraws: Option<Referral>,
     /// For one that has run on this node: that run, and the program that records it. Any other is then sent to its leader.
     check: Option<Check>,
-    /// The first attempt's answer, if the owner has given that already.
-    repeated: Option<FinishedRun>,
 }
 
 pub(super) type Check = (Option<Result<FinishedRun, Cause>>, Program);
@@ -50,9 +50,18 @@ impl Execution {
             && self.transaction.request_id.is_some()
     }
 
-    /// Its own site may know nothing of an id whose request has been `repeated` by another, and must not take it for unused later.
-    pub(super) fn refer(self, repeated: Option<FinishedRun>) -> State {
-        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws: None, check: None, repeated }))
+    pub(super) fn refer(self) -> State {
+        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws: None, check: None }))
+    }
+
+    /// Takes the report of another `site`. Its own may know nothing of an id that is used there, and must not take it for unused later.
+    /// So a first attempt's answer is given only once the referral is logged, and until then the outcome is in doubt.
+    pub(super) fn conclude_from(mut self, site: SiteId, run: FinishedRun) -> State {
+        if !matches!(run.report.end, End::Repeat(..)) || self.referrals.for_run_at(Some(site)).is_some() {
+            return self.conclude(run);
+        }
+        (self.referrals.repeated, self.is_recorded_elsewhere) = (Some(Box::new(run)), true);
+        self.refer()
     }
 
     /// Its own site has said that this `referral` stands in its way.
@@ -60,15 +69,17 @@ impl Execution {
         if self.referrals.withdrawn.len() >= WITHDRAWALS_MAX {
             return State::failed(request_overtaken());
         }
-        let withdraws = Some(referral);
-        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws, check, repeated: None }))
+        State::MovingRequestId(Box::new(MovingRequestId { execution: self, withdraws: Some(referral), check }))
     }
 }
 
 impl MovingRequestId {
     pub fn request(&self) -> Request {
         let Execution { transaction, referrals, .. } = &self.execution;
-        let refer = || Referring::After(referrals.withdrawn.clone(), transaction.route.site());
+        let refer = || match transaction.route.site() {
+            Some(owner) if referrals.repeated.is_some() => Referring::Answered(referrals.withdrawn.clone(), owner),
+            owner => Referring::After(referrals.withdrawn.clone(), owner),
+        };
         let referring = self.withdraws.map_or_else(refer, Referring::Withdraw);
         let request_id = self.execution.request_id().map(|id| Box::new(id.referring(Some(referring))));
         let program = transaction.program.with_calls(Vec::new());
@@ -78,11 +89,7 @@ impl MovingRequestId {
     }
 
     pub fn resume(self: Box<Self>, submission: Submission) -> State {
-        let Self { mut execution, withdraws, check, repeated } = *self;
-        // That answer is true whatever has become of the referral.
-        if let Some(run) = repeated {
-            return execution.conclude(run);
-        }
+        let Self { mut execution, withdraws, check } = *self;
         let site = withdraws.map(|it| it.to);
         let finished = match submission.outcome {
             Outcome::Finished(finished) => finished,
@@ -103,6 +110,21 @@ impl MovingRequestId {
         let Ok(report) = encoding::decode::<Report>(&finished.answer) else {
             return State::failed(errors::internal("the answer about this request id cannot be read"));
         };
+        if let Some(run) = execution.referrals.repeated.take() {
+            // A site that has seen the first attempt in a copy will commit no other, which is as good as a withdrawal.
+            let is_done = matches!(report.end, End::Done) || report.other_destinations.is_some();
+            match (&report.end, withdraws) {
+                (_, Some(referral)) if is_done => {
+                    execution.referrals.withdrawn.push(referral);
+                    execution.referrals.repeated = Some(run);
+                    return execution.refer();
+                }
+                (End::Done | End::RequestIdTaken(_), _) => return execution.conclude(*run),
+                (End::Failed(_), _) => execution.referrals.repeated = Some(run),
+                // An attempt that this site has committed or sent on goes first, as it would have had the site been asked first.
+                _ => {}
+            }
+        }
         match (&report.end, report.referral.as_deref().copied()) {
             (End::Failed(_), Some(standing)) => return execution.withdraw(standing, check),
             (End::Failed(_), None) if execution.is_recorded_elsewhere => return State::Concluded(Conclusion::InDoubt),
