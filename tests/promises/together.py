@@ -2,6 +2,7 @@
 
 Calls, blocks, windows, counters, busy columns, MERGE and forwarded writes sell the same few voyages. Each has a request id, is repeated
 at any port, and now and then twice at once. A slot at each port follows the voyages. The record is judged against the owners' feeds: P178 to P183, and P192.
+With bystanders=17 that many small ports hold copies too, so there are many sites, and on a full machine the leaders work in cycles: P197.
 With control=1 counters' numbers are judged as exact and freshness is waived, and the check must fail.
 """
 
@@ -31,6 +32,7 @@ DEFAULTS = {
     "control": 0,
     "triggers": 1,
     "slots": 1,
+    "bystanders": 0,
     "faults": KINDS,
 }
 GIVEN = DEFAULTS | {name: int(value) if value.isdigit() else value for name, value in (it.split("=") for it in sys.argv[1:])}
@@ -65,10 +67,15 @@ replans, restocked = {it: [(0, 0)] for it in SITES}, collections.Counter()
 
 
 def file(more_copies=""):
-    everywhere = "".join(f"{it} = {json.dumps([other for other in SITES if other != it])}\n" for it in SITES)
+    small = [f"S{n}" for n in range(GIVEN["bystanders"])]
+    holders = {it: [other for other in SITES if other != it] + small[n::3] for n, it in enumerate(SITES)}
+    everywhere = "".join(f"{it} = {json.dumps(holders[it])}\n" for it in SITES)
     trip, waiver = GIVEN["round_trip"], 'allow_stale = ["sailings", "berths"]' * GIVEN["control"]
+    names = [*SITES, *small]
+    nodes = "".join(f"sites.{it} = {1 if it in small else 3}\n" for it in names)
+    links = "".join(f"links.{one}.{other} = {trip}\n" for one, other in itertools.combinations(names, 2))
     return (
-        f"sites = {{ A = 3, B = 3, C = 3 }}\nlinks = {{ A = {{ B = {trip}, C = {trip} }}, B = {{ C = {trip} }} }}\n"
+        f"{nodes}{links}"
         f"[copies.sailings]\n{everywhere}[copies.berths]\n{everywhere}[copies.bookings]\n{more_copies}"
         f'[accepts_writes]\n{everywhere}[settings]\noutages = "{GIVEN["outages"]}"\n{waiver}\n'
     )
@@ -166,7 +173,7 @@ def operator():
 
 
 def nemesis():
-    counts["faults"] = strike(folder, sites, GIVEN["faults"], GIVEN["calm"], end)
+    counts["faults"] = strike(folder, {it: sites[it] for it in SITES}, GIVEN["faults"], GIVEN["calm"], end)
 
 
 def latest(site, query):

@@ -64,11 +64,13 @@ pub(crate) fn take_step(id: &RequestId, program: &Program, access: &mut dyn Acce
             let is_withdrawn = read(id, program, [here, from], access)?.is_some_and(|row| row.number >= number);
             return Ok(is_withdrawn.then(|| Report::failed(errors::request_overtaken())));
         }
-        Some(Referring::After(_, Some(to)) | Referring::Answered(_, to)) => match standing(id, program, Some(to), access)? {
-            Some(report) => return Ok(Some(report)),
-            // By the clock, it is also above a withdrawal that outlives this site's row.
-            None => (here, to, program.now.0),
-        },
+        Some(Referring::After(_, Some(to)) | Referring::Answered(_, to)) => {
+            match standing(id, program, Some(to), access)? {
+                Some(report) => return Ok(Some(report)),
+                // By the clock, it is also above a withdrawal that outlives this site's row.
+                None => (here, to, program.now.0),
+            }
+        }
         Some(Referring::Withdraw(Referral { from, number, .. })) => (from, here, number),
     };
     if !matches!(id.referring, Some(Referring::Answered(..)))

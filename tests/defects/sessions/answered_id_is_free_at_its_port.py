@@ -53,7 +53,12 @@ with cluster(CLUSTER) as (folder, sites):
 
     repeat("seen in a copy", last_seat(2), 1, before=await_copies)
     for id, text, first in [("referred to another", SOLD_OUT, 0), ("referred, and seen", last_seat(3), 1)]:
-        attempt(at_b, under(id, "INSERT INTO seats VALUES ('C', 1, 1 / (SELECT count(*)::int - count(*)::int FROM seats WHERE port = 'C'))"))
+        attempt(
+            at_b,
+            under(
+                id, "INSERT INTO seats VALUES ('C', 1, 1 / (SELECT count(*)::int - count(*)::int FROM seats WHERE port = 'C'))"
+            ),
+        )
         repeat(id, text, first, before=await_copies)
 
     # The port loses its majority while the owner's answer is on its way.
