@@ -19,6 +19,8 @@ pub enum Mistake {
     IgnoreFence,
     /// A host takes a late copy of a forwarded request for a new one.
     ForgetForwardedRequest,
+    /// Clocks that have once moved in fine steps go on doing so, and so do those of all that hear of it.
+    KeepFineSteps,
     /// A node goes on in a format that its program does not know.
     IgnoreFormat,
     /// A new leader lets go the answers that were waiting for holders.

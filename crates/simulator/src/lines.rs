@@ -128,8 +128,8 @@ impl Simulation {
         self.placement().sites().filter_map(term).sum()
     }
 
-    /// Repair must not outlive its fault. For a cluster that has been healed, and has settled. What is usual for it shows once each
-    /// leader has been restarted, and so has forgotten all that it was repairing.
+    /// Repair must not outlive its fault. For a cluster that has been healed, and has settled. What is usual for it shows once all
+    /// leaders have been restarted together, and so have forgotten all that they were repairing. One at a time, each could catch it again.
     pub(crate) fn check_amplification(&mut self) -> Result<(), Violation> {
         let Traffic { messages, probes, comparisons, marks, .. } = self.watch_lines()?;
         ensure!(
@@ -137,11 +137,10 @@ impl Simulation {
             Progress,
             "{probes} of {messages} messages are for repair, long after the heal"
         );
-        for leader in Vec::from_iter(self.placement().sites().filter_map(|site| self.leader(site))) {
-            self.inject(Fault::Kill(leader))?;
-            self.inject(Fault::Start(leader, Return::Intact))?;
-            self.settle_sites()?;
-        }
+        let leaders = Vec::from_iter(self.placement().sites().filter_map(|site| self.leader(site)));
+        leaders.iter().try_for_each(|&leader| self.inject(Fault::Kill(leader)))?;
+        leaders.iter().try_for_each(|&leader| self.inject(Fault::Start(leader, Return::Intact)))?;
+        self.settle_sites()?;
         // A restart also moves the schedule of comparisons, and sets the sites' times right, so that two marks may share a packet.
         let usual = self.watch_lines()?;
         let sites = self.placement().sites().count() as u64;

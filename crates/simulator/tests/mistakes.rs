@@ -8,7 +8,7 @@ use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{
-    Failure, Mix, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_forwarding_seed,
+    Failure, Mix, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_forwarding_seed, run_lines_seed,
     run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed,
     run_upgrading_seed,
 };
@@ -237,6 +237,11 @@ mod reshaping {
 #[test]
 fn running_a_late_copy_of_a_forwarded_request_is_caught() {
     check_runs(run_forwarding_seed, 0.., Mistake::ForgetForwardedRequest, &[Concern::Effects]);
+}
+
+#[test]
+fn haste_that_sites_catch_from_each_other_and_never_lose_is_caught() {
+    check_runs(run_lines_seed, 0.., Mistake::KeepFineSteps, &[Progress]);
 }
 
 #[test]

@@ -97,7 +97,10 @@ impl Timetable {
     /// The last step at or before `tick`, and the one after. Every tide is a step.
     pub fn steps_around(&self, tick: Tick) -> (Tick, Tick) {
         let periods = self.periods(tick);
-        let step = if tick < self.news.fine_steps_until { self.fine_step } else { self.step };
+        let until = self.news.fine_steps_until;
+        #[cfg(debug_assertions)]
+        let until = if until > Tick(0) && crate::Mistake::KeepFineSteps.is_planted() { Tick::MAX } else { until };
+        let step = if tick < until { self.fine_step } else { self.step };
         self.around(tick, periods * ((self.epoch / periods + step / 2) / step).max(1))
     }
 
