@@ -42,7 +42,7 @@ fn a_cycle_has_one_entry_however_many_bookings_come() -> Script {
 fn replans_go_on_and_hold_up_no_booking() -> Script {
     let mut ports = crowded(|_| ())?;
     let (replans, bookings) = (ports.send(2000, Ports::replan)?, ports.send(500, Ports::booking)?);
-    // It meets a cycle when it comes, two for its turn, one for the present, and three for its holders' reports.
+    // Among many sites it takes up to 40 ms more even with no cycles. Those can then cost it a turn.
     assert!(ports.longest_wait(&replans)? < REPLAN_MAX + 7 * CYCLE, "{:?}", ports.longest_wait(&replans));
     assert!(ports.longest_wait(&bookings)? < LOCAL + CYCLE, "{:?}", ports.longest_wait(&bookings));
     ports.cluster.finish().map(drop)
