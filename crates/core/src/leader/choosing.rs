@@ -11,14 +11,14 @@ use crate::Output;
 impl Leader {
     /// Makes `late` the choice of lanes, here and soon at every site.
     pub fn choose_lanes(&mut self, host: &Host, late: LateTables) {
-        let current = self.pending.frontier.choice.clone();
+        let current = LaneChoice::clone(&self.pending.frontier.choice);
         self.make_choice(host, LaneChoice { late: late.into(), is_measured: Some(true), ..current });
     }
 
     /// Its sender takes this site for the first that it can reach. If this one reaches an earlier, it passes the report on.
     pub fn handle_traffic(&mut self, host: &mut Host, from: NodeId, traffic: Traffic) {
         // Pings pass the choice on too, but a site that shares no rows with the others gets none.
-        let newer = Some(&self.pending.frontier.choice).filter(|choice| choice.made > traffic.choice);
+        let newer = Some(&*self.pending.frontier.choice).filter(|choice| choice.made > traffic.choice);
         host.outputs.push(Output::send(from, Body::Choice(newer.cloned())));
         match traffic.is_passed_on {
             true => self.decider.hear(host.now, traffic, &self.awaiting),
@@ -36,7 +36,7 @@ impl Leader {
         let (time, choice) = (host.time.at(host.now), &self.pending.frontier.choice);
         if choice.made.tick > time + self.context.tuning.upkeep.window {
             let made = Position::start_of(time, self.context.rank());
-            self.pending.record(Event::Choose(LaneChoice { made, ..choice.clone() }));
+            self.pending.record(Event::Choose(LaneChoice { made, ..LaneChoice::clone(choice) }));
             self.contacts.ping_all_soon(host.now);
         }
         let samples = self.scheduler.sampler.take_news();

@@ -43,8 +43,8 @@ pub(crate) struct Frontier {
     late: Option<Position>,
     #[n(2)]
     pub own: Promises,
-    #[n(3)]
-    pub choice: LaneChoice,
+    #[cbor(n(3), with = "adapter")]
+    pub choice: Arc<LaneChoice>,
     #[n(4)]
     pub stream_id: Option<StreamId>,
     #[n(5)]
@@ -109,7 +109,7 @@ impl Frontier {
             early: Position::start_of(Tick(0), rank),
             late: None,
             own: Promises::default(),
-            choice: LaneChoice::default(),
+            choice: Arc::default(),
             stream_id: None,
             inboxes: Inboxes::default(),
             changes: Arc::default(),
@@ -340,7 +340,7 @@ impl Frontier {
                 assert!(self.own.late.is_empty() && self.own.fences.is_empty(), "the late lane ends only when unused");
                 (self.late, self.own.marks) = (None, Marks::all(self.own.marks.early));
             }
-            Event::Choose(choice) => self.choice = choice.clone(),
+            Event::Choose(choice) => self.choice = Arc::new(choice.clone()),
             Event::TimeLead(site, lead) => self.inboxes.get_mut(*site).time_lead = Some(*lead),
             Event::Cover(cover) => self.cover = Some(cover.clone()),
             // It took its position when it was prepared.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use tidemark_base::{
     EarlierTenures, Format, Fragment, Lane, LastUpdates, LayoutId, Moment, OwnerId, PartSet, Placement, Position,
     SiteId, Stage, StreamEnd, adapter,
@@ -16,10 +16,23 @@ use tidemark_wire::stream::{ReseedProgress, Stamp, StreamId, StreamNumber, Tenur
 
 use super::ledger::Ledger;
 
-#[derive(Clone, Debug, Default, Encode, Decode)]
-#[cbor(transparent)]
+/// It is encoded as a map.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Inboxes {
-    used: BTreeMap<SiteId, Shared>,
+    /// Rising. An entry that brings no packet shares the whole list with the last view.
+    used: Arc<Vec<(SiteId, Shared)>>,
+}
+
+impl<C> Encode<C> for Inboxes {
+    fn encode<W: encode::Write>(&self, out: &mut Encoder<W>, context: &mut C) -> Result<(), encode::Error<W::Error>> {
+        BTreeMap::from_iter(self.used.iter().map(|(writer, inbox)| (writer, inbox))).encode(out, context)
+    }
+}
+
+impl<'bytes, C> Decode<'bytes, C> for Inboxes {
+    fn decode(input: &mut Decoder<'bytes>, context: &mut C) -> Result<Self, decode::Error> {
+        Ok(Self { used: Arc::new(Vec::from_iter(BTreeMap::<SiteId, Shared>::decode(input, context)?)) })
+    }
 }
 
 /// Copied on write, since an entry changes only a few of those that the last view has.
@@ -241,20 +254,29 @@ impl Inbox {
 
 impl Inboxes {
     pub fn get(&self, writer: SiteId) -> &Inbox {
-        self.used.get(&writer).map_or_else(|| &*UNUSED, |it| &it.0)
+        self.place_of(writer).map_or_else(|_| &*UNUSED, |place| &self.used[place].1.0)
     }
 
     /// Whether anything has come from `writer`.
     pub fn has(&self, writer: SiteId) -> bool {
-        self.used.contains_key(&writer)
+        self.place_of(writer).is_ok()
     }
 
     pub fn get_mut(&mut self, writer: SiteId) -> &mut Inbox {
-        Arc::make_mut(&mut self.used.entry(writer).or_default().0)
+        let (found, used) = (self.place_of(writer), Arc::make_mut(&mut self.used));
+        let place = found.unwrap_or_else(|place| {
+            used.insert(place, (writer, Shared::default()));
+            place
+        });
+        Arc::make_mut(&mut used[place].1.0)
+    }
+
+    fn place_of(&self, writer: SiteId) -> Result<usize, usize> {
+        self.used.binary_search_by_key(&writer, |&(other, _)| other)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Inbox> {
-        self.used.values().map(|it| &*it.0)
+        self.used.iter().map(|(_, it)| &*it.0)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Inbox> {
@@ -262,7 +284,7 @@ impl Inboxes {
     }
 
     fn by_writer_mut(&mut self) -> impl Iterator<Item = (&SiteId, &mut Inbox)> {
-        self.used.iter_mut().map(|(writer, it)| (writer, Arc::make_mut(&mut it.0)))
+        Arc::make_mut(&mut self.used).iter_mut().map(|(writer, it)| (&*writer, Arc::make_mut(&mut it.0)))
     }
 
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
@@ -279,7 +301,7 @@ impl Inboxes {
             let parts = inbox.rows_due.iter().filter_map(|rows| rows.part_in(is_due));
             inbox.rows_due = Arc::new(parts.collect());
         }
-        self.used.retain(|&writer, _| next.has_site(writer) || next.is_retired(writer));
+        Arc::make_mut(&mut self.used).retain(|&(writer, _)| next.has_site(writer) || next.is_retired(writer));
         for (&writer, inbox) in self.by_writer_mut().filter(|(writer, _)| next.is_removed(**writer)) {
             inbox.close(next.spec().losses().find(|loss| loss.site == writer));
         }
@@ -298,7 +320,7 @@ impl Inboxes {
     }
 
     pub fn by_writer(&self) -> impl Iterator<Item = (SiteId, &Inbox)> {
-        self.used.iter().map(|(&writer, inbox)| (writer, &*inbox.0))
+        self.used.iter().map(|(writer, inbox)| (*writer, &*inbox.0))
     }
 
     /// The writers that have a fence here.

@@ -224,7 +224,7 @@ impl Contacts {
                 wall: host.time.wall(now),
                 acquaintance,
                 timetable: timetable.clone(),
-                lanes: (contact.lanes_made < pending.choice.made).then(|| pending.choice.clone()),
+                lanes: (contact.lanes_made < pending.choice.made).then(|| (*pending.choice).clone()),
                 lanes_made: pending.choice.made,
                 has_late_lane: pending.has_late_lane(),
                 interest: self.interest.in_writer(&self.context, site),

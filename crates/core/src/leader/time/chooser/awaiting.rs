@@ -66,7 +66,7 @@ impl Awaiting {
     /// A choice that adds what this site foresees or has just sampled, if the present one lacks any of that. Any site may make it at
     /// once. It touches only what the decider has left open, and sites with the same schema foresee the same, so none undoes another's.
     pub fn anticipate(&mut self, frontier: &Frontier, samples: Option<News>) -> Option<LaneChoice> {
-        let current = &frontier.choice;
+        let current = &*frontier.choice;
         if self.anticipated.replace(current.made) == Some(current.made) && samples.is_none() {
             return None;
         }

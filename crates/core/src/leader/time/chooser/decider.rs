@@ -115,8 +115,8 @@ impl Decider {
         awaiting: &Awaiting,
     ) -> Option<LaneChoice> {
         if now < self.look_at {
-            let current = self.steadiness.is_due(now).then(|| frontier.choice.clone())?;
-            return Some(self.with_steady(now, current, frontier, awaiting)).filter(|it| *it != frontier.choice);
+            let current = self.steadiness.is_due(now).then(|| LaneChoice::clone(&frontier.choice))?;
+            return Some(self.with_steady(now, current, frontier, awaiting)).filter(|it| *it != *frontier.choice);
         }
         self.look_at = now + self.context.tuning.clocks.choice_interval;
         self.since_switch = self.since_switch.saturating_add(1);
@@ -124,7 +124,7 @@ impl Decider {
             if frontier.has_late_lane() { period.max(self.period - self.period / PERIOD_MEMORY) } else { period };
         let period = self.period;
         // A dropped table leaves at once, however little traffic there is. Reports may name it for a while yet.
-        let mut current = frontier.choice.clone();
+        let mut current = LaneChoice::clone(&frontier.choice);
         Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));
         Arc::make_mut(&mut current.candidates).retain(|&(table, _)| !frontier.is_dropped(table));
         self.workload.forget_tables(|table| frontier.is_dropped(table));
@@ -146,7 +146,7 @@ impl Decider {
             Some(self.evidence.judge(&current, &awaiting.by_catalog)).filter(|verdicts| !verdicts.is_empty());
         let current = self.with_steady(now, current, frontier, awaiting);
         self.steadiness.fade();
-        (current != frontier.choice).then_some(current)
+        (current != *frontier.choice).then_some(current)
     }
 
     fn with_steady(&mut self, now: Moment, choice: LaneChoice, frontier: &Frontier, awaiting: &Awaiting) -> LaneChoice {
