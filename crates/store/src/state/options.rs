@@ -17,6 +17,9 @@ pub const RECORDS: &str = "records";
 
 /// How many flushes start a compaction.
 pub const LEVEL_ZERO_FILES: i32 = 4;
+/// The same for records, unless their size starts one sooner. Each flush has pages of every feed, so each compaction rewrites all
+/// that is beneath it, and no transaction's read of a row waits for these files.
+const RECORDS_LEVEL_ZERO_FILES: i32 = 16;
 
 pub fn database(budget: &Budget) -> Options {
     // See `manifest`.
@@ -49,6 +52,7 @@ pub fn column_families(budget: &Budget, collector: &Arc<Collector>) -> [ColumnFa
     let range_deletions = "memtable_max_range_deletions=2000";
     let mut records = column_family(budget, range_deletions);
     records.set_block_based_table_factory(&table);
+    records.set_level_zero_file_num_compaction_trigger(RECORDS_LEVEL_ZERO_FILES);
 
     // A key begins with its layout. Cutting files there keeps a small, hot table from sharing one with a large, cold
     // table, which would be rewritten at each collection. A cut at each table would make files without number.
