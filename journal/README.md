@@ -54,7 +54,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Where the CPU and the memory go](where-the-cpu-goes.md), and [reads that wait for a copy](waiting-reads.md)
 - [Where a booking waits](where-a-booking-waits.md): for cores, more than for disks
 - [What the slowest bookings have in common](the-slowest-bookings.md), and [what is left of the CPU and the memory](what-is-left-of-the-cpu.md)
-- [What a booking and a copied row cost inside a site](inside-a-site.md), and [what an idle second costs](a-quiet-site.md); [huge pages and the compiler's settings](the-build-and-its-pages.md)
+- [What a booking and a copied row cost inside a site](inside-a-site.md), and [what an idle second costs](a-quiet-site.md); [huge pages and the compiler's settings](the-build-and-its-pages.md); [the tenth more CPU that could not be reproduced](a-tenth-more-cpu.md)
 - [A short path for a prepared call](a-short-path.md), and [keeping what prefetching computes](running-ahead.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
 - [Keeping what d723344f stored](stored-data.md)

@@ -54,7 +54,7 @@ These are `56896e5f`, and that with `cc7815e6` reverted, on a host that came and
 | refused | 74, 26, 227 | 0, 66, 669 |
 | its CPU, µs | 1,950, 1,901, 2,579 | 1,019, 1,013, 1,033 |
 
-**A call on `dense` takes about a tenth more CPU than the release's,** for a p99 that is 1 to 2.6 ms better. And `world` refused up to 1.6% with nothing lost to the host. Neither is traced.
+**A call on `dense` takes about a tenth more CPU than the release's,** for a p99 that is 1 to 2.6 ms better. And `world` refused up to 1.6% with nothing lost to the host. [Later runs did not reproduce the tenth](a-tenth-more-cpu.md), and the refusals were not traced here.
 
 ## What stands in the way
 
