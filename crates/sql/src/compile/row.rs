@@ -30,12 +30,13 @@ impl Compiler<'_> {
         let rows = Expr::Subquery(Arc::new(subquery));
 
         // Each field must also be among the values of its column. Saying so changes no answer, and lets a scan seek. It
-        // would seek every combination of those values, so only the owner and one other field are used.
+        // would seek every combination of those values, so only the owner and one other field are used: the key's next, if it is there.
         let columns = operands.iter().enumerate().filter_map(|(index, field)| Some((index, field.as_slot()?)));
         let (owners, others): (Vec<_>, Vec<_>) =
-            columns.filter(|_| runs_once).partition(|&(_, slot)| self.is_owner(slot));
+            columns.filter(|_| runs_once).partition(|&(_, slot)| self.is_in_key_at(0, slot));
+        let sought = others.iter().find(|&&(_, slot)| self.is_in_key_at(1, slot)).or(others.first());
         let mut terms = Vec::new();
-        for &(index, slot) in owners.iter().chain(others.first()) {
+        for &(index, slot) in owners.iter().chain(sought) {
             self.references.push(slot);
             let values = element(rows.clone(), SubqueryKind::FIRST_COLUMN + index);
             terms.push(Expr::Member { operands: Box::new([Expr::Slot(slot), values]), sorted: true });
@@ -71,9 +72,10 @@ impl Compiler<'_> {
         left.iter().zip(&*right).map(differs).collect::<Result<_>>().map(Expr::Or)
     }
 
-    fn is_owner(&self, slot: Slot) -> bool {
+    fn is_in_key_at(&self, place: usize, slot: Slot) -> bool {
         let mut relations = self.scopes.iter().flat_map(|scope| &scope.relations);
-        relations.any(|relation| relation.table.as_ref().is_some_and(|table| relation.first + table.key[0] == slot))
+        relations
+            .any(|it| it.table.as_ref().and_then(|table| table.key.get(place)).is_some_and(|at| it.first + at == slot))
     }
 }
 
