@@ -9,6 +9,7 @@
 | `UPDATE OF` a generated column did not fire in `MERGE`, in `ON CONFLICT`, or beside a disabled `BEFORE` trigger. | PostgreSQL computes every generated column there. |
 | `WHEN (OLD.generated > NEW.n)` was refused, and `WHEN (NEW.generated > NULL)` accepted. | The check looked at the folded expression, and not at whose field it was. |
 | `RETURN NEW` failed for a row from before a `NOT VALID` constraint of a domain. So did `SELECT * INTO` a row variable that found no row, with a `NOT NULL` domain. | Each assignment checked the domains again. |
+| `f('(99,m)')` gave a function a composite value with a field that broke its domain. Through `coalesce`, such a field could be stored. Found by written cases. | Only a written cast or an assignment checked it, and a field was then trusted. |
 
 **Fix.** Each as in PostgreSQL. An explicit cast of a row to its own type still checks it again.
 

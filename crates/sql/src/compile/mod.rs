@@ -501,6 +501,8 @@ impl<'run> Compiler<'run> {
         self.note_cast(&typed, to);
         self.unit.looks_up_names |= system::reference_lookup(to).is_some();
         let needs_lookup = typed.of != to;
+        let is_from_client =
+            typed.expr.as_slot().is_some_and(|it| it < self.parameters.len()) && self.variables.is_empty();
         // An integer compares alike in every type. See `builtin` for where its type matters.
         if typed.of != to && context != CastContext::Explicit && !typed.of.is_integer() {
             self.bind(|| Binding::Conversion(typed.of, to));
@@ -535,6 +537,8 @@ impl<'run> Compiler<'run> {
             (_, expr) if cast.is_identity() => expr,
             (_, expr) => self.fold(Expr::Cast(cast, Box::new(expr)))?,
         };
+        // The fields of a composite type are trusted to keep their domains, so whatever becomes one is checked.
+        let expr = if typed.of != to || is_from_client { self.constrained(expr, to, Modifier::None)? } else { expr };
         Ok(Some(if needs_lookup { looked_up(expr, to) } else { expr }))
     }
 

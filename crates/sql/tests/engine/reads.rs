@@ -45,6 +45,7 @@ fn no_more_rows_are_read_than_are_needed() {
         ("SELECT n FROM (SELECT * FROM copied WHERE port = 'NLRTM' LIMIT 20) s WHERE a > 0 AND b = 3", "13", 20),
         ("SELECT c FROM (SELECT n, count(*) OVER () c FROM copied WHERE port = 'NLRTM') s WHERE n = 3", "100", 100),
         ("SELECT count(*) FROM copied WHERE (port, a) IN (SELECT 'NLRTM', 4)", "10", 10),
+        ("SELECT count(*) FROM copied WHERE (port, n, a) IN (SELECT 'NLRTM', 42, 4)", "1", 10),
         (
             "SELECT y.n FROM (VALUES (1), (2)) v (k) LEFT JOIN (copied x JOIN copied y USING (port, a, b)) \
              ON (x.port, x.a, x.b) = ('NLRTM', k, 0)",
