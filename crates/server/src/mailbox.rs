@@ -99,11 +99,9 @@ impl State {
             Event::Submit { reply, .. } if self.events.len() >= EVENTS_MAX => {
                 return drop(reply.send(Outcome::Refused(Refusal::Overloaded)));
             }
-            // Others may be queueing behind a request that takes part in a queue, and a claim's entry waits for no company.
+            // Others may be queueing behind a request that takes part in a queue.
             Event::Submit { ref request, .. }
-                if request.queueing.is_none()
-                    && request.has_claims.is_none()
-                    && self.held_submissions.len() < HELD_SUBMISSIONS_MAX =>
+                if request.queueing.is_none() && self.held_submissions.len() < HELD_SUBMISSIONS_MAX =>
             {
                 self.held_until.get_or_insert(self.patience.submit_by);
                 return self.held_submissions.push(event);

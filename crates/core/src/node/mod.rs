@@ -342,9 +342,7 @@ impl Node {
     pub fn patience(&self) -> Patience {
         // The leader closes its next entry up to an interval after the last. With less than the usual time to spare, some
         // requests would miss it. So they gather only on a crowded machine.
-        let spare = (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
-        let submit_by =
-            self.last_entry.1 + spare * u32::from(!self.leader.as_ref().is_some_and(Leader::serves_workers));
+        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
         let (sync_can_wait, log_can_wait) = (!self.consensus.is_sync_awaited(), self.consensus.can_writes_wait());
         let usual = Patience { submit_by, sync_can_wait, log_can_wait, ..Patience::default() };
         if let Some(end) = self.cycle_ends() {

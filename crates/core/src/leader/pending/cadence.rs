@@ -6,7 +6,6 @@
 //! | --- | --- |
 //! | an answer, while no entry is in flight and clients come one at a time | at once |
 //! | a claim on a row or its end, while no entry is in flight | at once, since a queue's workers are few and each job takes several commits |
-//! | an answer, while no entry is in flight and the site mostly serves such workers | at once |
 //! | an answer, while no entry is in flight and clients overlap | half an interval, or a whole one if the node is short of CPU |
 //! | anything else that someone waits for | an interval |
 //! | only what has arrived from other sites | with the clock's next step |
@@ -24,8 +23,6 @@ use crate::Tuning;
 const WEIGHT: f32 = 1.0 / 16.0;
 /// Above this share of hurried entries, the next input may well call for one. The clocks' stops alone stay below it.
 const HURRIED_MAX: f32 = 0.2;
-/// From this share of commits with claims on, the site's clients are a queue's workers. Two of a job's three commits have them.
-const CLAIMING_MIN: f32 = 1.0 / 3.0;
 
 /// Who waits for an event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,9 +40,7 @@ pub(in crate::leader) struct Cadence {
     has_overlap: bool,
     is_hurried: bool,
     /// Whether it wants no company.
-    is_prompt: bool,
-    /// The share of the recent commits that made or ended claims on rows.
-    claiming: f32,
+    pub is_prompt: bool,
     sealed_at: Moment,
     /// Whether the last entry had an answer.
     had_client: bool,
@@ -68,19 +63,7 @@ impl Cadence {
     }
 
     pub fn is_gathering(&self) -> bool {
-        self.overlap >= self.overlap_min && !self.serves_workers()
-    }
-
-    /// Each of those waits for its answer, so no wait brings an entry more company than the next would have had.
-    pub fn serves_workers(&self) -> bool {
-        self.claiming >= CLAIMING_MIN
-    }
-
-    #[inline]
-    pub fn note_commit(&mut self, has_claims: bool) {
-        self.is_prompt |= has_claims;
-        // Cut off, or it would sink among the subnormal numbers, which are slow.
-        self.claiming = (self.claiming + WEIGHT * (f32::from(has_claims) - self.claiming)).max(f32::EPSILON);
+        self.overlap >= self.overlap_min
     }
 
     /// Whether entries wait for company, and are seldom hurried.
@@ -161,19 +144,6 @@ mod tests {
         assert_eq!([1, 2, 1].map(&mut after_many), [[0, 4000], [2000, 4000], [0, 4000]]);
         (cadence.is_loaded, cadence.overlap) = (true, 1.0);
         assert_eq!(next_after(&mut cadence, 2), [4000, 4000]);
-    }
-
-    #[test]
-    fn entries_do_not_wait_while_most_commits_are_a_queues() {
-        let mut cadence = Cadence::new(&Tuning::default());
-        let mut after_jobs_among = |others: usize| {
-            let job = |_| {
-                (0..2 + others).for_each(|at| cadence.note_commit(at < 2));
-                next_after(&mut cadence, 2)[0]
-            };
-            (0..30).map(job).last().unwrap()
-        };
-        assert_eq!([1, 10, 1].map(&mut after_jobs_among), [0, 2000, 0]);
     }
 
     #[test]

@@ -12,11 +12,6 @@ impl Leader {
         self.pending.cadence.is_gathering()
     }
 
-    /// Whether most of its commits are those of a job queue's workers, which are answered as soon as can be.
-    pub fn serves_workers(&self) -> bool {
-        self.pending.cadence.serves_workers()
-    }
-
     /// The members that wait for the entry that has just been sealed, for other reasons than its answers.
     pub fn take_awaited_by(&mut self) -> tidemark_consensus::MemberSet {
         std::mem::take(&mut self.pending.cadence.awaited_by)

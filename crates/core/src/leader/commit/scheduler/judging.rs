@@ -181,7 +181,7 @@ impl Scheduler {
         let rows = if manifest.is_some() { usize::MAX } else { writes.len() };
         let strain = self.strain.read(env, it, rows, self.transactions.len());
         let users_from = writes.partition_point(|it| Fragment::of(&it.key).table.layout < LayoutId::PRIVATE);
-        env.pending.cadence.note_commit(it.has_claims);
+        env.pending.cadence.is_prompt |= it.has_claims;
         writes.splice(users_from..users_from, ran.receipts);
         match held {
             None => env.pending.commit(covered, writes, manifest),
