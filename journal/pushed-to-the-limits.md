@@ -89,16 +89,4 @@ So the changes do no harm here, and save 7% of the core threads. The tails diffe
 The invariants held afterwards, and none of 1.6 million bookings used a stale plan. The cut itself now cost the other ports no booking, and a tenth more packets where it had cost a third.
 **A hub on a starved machine sheds at the ordinary peak.** No run of `5578debd` did at that rate. Their machines differed, so the new door may or may not be the cause.
 
-Windows have changed since too. Does that end the refusals on `dense`, with cores to spare? Fourteen machines can say.
-
-It does not. `0b7ecc32`, again without link-time optimisation, ran on 14 more machines of 8 cores:
-
-| style | offered | booking p50 | refused, and with `5578debd` above | machines: busy, stolen |
-| --- | --- | --- | --- | --- |
-| `orm` | 15,000 | 1,290 | **38%**; 13% | 27%, 19% |
-| `orm` | 25,000 | never | **57%**; 25 to 33% | 33%, 19% |
-| `locking` | 25,000 | 847 | 41%; 38% | 35%, 11% |
-| `orm --counters` | 25,000 | 7.7 | 1.3%, nearly all at one port; none | 37%, 9% |
-
-**That may be a regression.** Nearly all refusals were `53T01`. Under `locking` the busiest port refused 68%, with 2% stolen and half its cores idle. The invariants held.
-The machines and the builds' flags both differ, and the door and the windows changed together, so the cause is not known. Next, run both builds in turn on the same machines.
+A build between these and `a395f9a8` refused 38% of `orm`'s bookings at 15,000 on 14 other machines, and 57% at 25,000. [On the same machines](builds-on-the-same-machines.md) the later build is no worse.

@@ -62,7 +62,7 @@ Single runs of `orm` on `dense`, of 6 s each. The second build still had the two
 So the lateness no longer fed itself, but at 25,000 more were refused than before. We blamed the falling limit, and took it out.
 
 That may have been hasty. A later build that still had it, with the round's other savings, then ran in turn with `5578debd` on a quiet host, three times each. At 25,000 it refused 16 to 21% against 43 to 45%,
-and at 15,000 it had 197 to 200/332 to 335 with none refused. The build without the limit [did as well or better on 32 cores](all-the-changes-together.md). **On separate machines [it refused more than the old one](pushed-to-the-limits.md),** for a cause that is not known. **The targets at 25,000 are missed.**
+and at 15,000 it had 197 to 200/332 to 335 with none refused. The build without the limit [did as well or better on 32 cores](all-the-changes-together.md). On separate machines it seemed to refuse more than the old one, but [on the same ones it does not](builds-on-the-same-machines.md). **The targets at 25,000 are missed.**
 
 ## What failed
 
