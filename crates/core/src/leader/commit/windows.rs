@@ -123,9 +123,14 @@ impl Windows {
         Self { context, passes, stragglers, rows, nodes, block_time, row_time, quickest, starts, ahead }
     }
 
-    /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`].
+    /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`]. After a change of the plan it
+    /// may have been left behind already.
     pub fn receive(&mut self, it: &Transaction) {
-        it.window.iter().for_each(|window| self.count(it.origin.member, &window.rows, |crowd| crowd.waiting += 1));
+        let Some(window) = &it.window else { return };
+        self.count(it.origin.member, &window.rows, |crowd| {
+            crowd.waiting += 1;
+            crowd.left_behind += usize::from(window.is_left_behind);
+        });
     }
 
     pub fn forget(&mut self, it: &Transaction) {
