@@ -57,7 +57,7 @@ with cluster("[sites]\nA = 3\n", "--memory", "128") as (folder, sites), postgres
     judge.run("SET TIME ZONE 'UTC'")
     for line, node in zip(STATEMENTS, itertools.cycle(nodes)):
         code, text = line.split(" ", 1) if line[1].isdigit() else (None, line)
-        got, expected = answer(node, text), answer(judge, text)
+        got, expected = answer(node, text), answer(judge, text.replace(" WITH (tidemark.owner_column = o)", ""))
         if got != expected or (got != code if code else not isinstance(got, list)):
             wrong.append(f"{text[:60]}: {got}, and PostgreSQL {expected}")
     reference = psycopg2.connect(host=judge.rows("SHOW unix_socket_directories")[0][0], user="judge", dbname="postgres", options="-c TimeZone=UTC")
