@@ -251,7 +251,7 @@ Faults that were found and fixed since `9dc97aed` are only in [bugs](bugs).
 | J75 | open | many_ports passes; another order of draws was not tried |
 | lead: the simulator trusts the product's account of a loss | open | in part: check_before_loss. `is_clean` after the loss, and the standby check's gaps, are left |
 | J59 | open | new key with an eager peer fixed (lanes::leases::..._needs_no_new_fence); the large COMMIT and the index's entry are left |
-| L31 | no fix possible | one_full_disk_stops_site, in open.txt; argument in its journal entry |
+| L31 | fixed | one_full_disk_stops_site; its journal entry has the case of a hung disk that is left |
 | L34, J53 (looping write) | no fix possible | long_write_is_refused_at_busy_site, in open.txt. J53's hot counter was not tried |
 | J28, L26 (sales) | fixed | retired_port_believes_no_survivor.py, seen to fail before. Needs format 11 and secrets.pub. A port that reaches nobody: no fix possible |
 | L24 | fixed | forgotten_lost_member_loses_write.py, seen to fail before |

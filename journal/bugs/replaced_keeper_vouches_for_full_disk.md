@@ -19,7 +19,7 @@ That part needed two more fixes: [one for safety](stopped_keeper_still_vouches.m
 **Cost.**
 
 - A site of three waits if a node stops gracefully, its disk then fills or hangs, and its keeper crashes, is replaced or stops without recording that, before the node has synced a new entry or been vouched for and saved that.
-  The keeper's successor says which disk it waits for. The site goes on once that takes a write, or its node starts empty.
+  The keeper's successor says which disk it waits for. The site goes on once that takes a write, or its node starts empty. A disk that is only full [no longer holds it up](one_full_disk_stops_site.md).
 - Nobody vouches for a node that was stopped on a full or hung disk, by an earlier release, or a second time before its log has grown or its keeper has vouched. It needs both other nodes, as after a crash.
   So do not upgrade a site of three beside a dead node.
 - One more sync at a graceful stop, and one after the next start.

@@ -116,6 +116,9 @@ pub enum Output {
     Send { to: u8, envelope: Envelope },
     /// To be carried out in order.
     WriteLog(LogWrite),
+    /// Have the disk name no keeper of its last graceful stop, even if it has no room, and whatever the writes that are under way
+    /// say. If that can be done, call [`Consensus::stop_withdrawn`] once it is durable.
+    WithdrawStop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +144,8 @@ pub struct Consensus {
     /// Since when a census has been showing that committed entries may be lost.
     loss_suspected_at: Option<Moment>,
     stop: Option<Stop>,
+    /// Whether it has given out [`Output::WithdrawStop`].
+    is_withdrawing_stop: bool,
     /// Once another process has taken this one's seat: whether that is known to be running.
     superseded: Option<bool>,
     started_at: Moment,
@@ -207,6 +212,7 @@ impl Consensus {
             foreign_since: None,
             loss_suspected_at: None,
             stop: None,
+            is_withdrawing_stop: false,
             superseded: None,
             started_at: now,
             has_claimed: false,

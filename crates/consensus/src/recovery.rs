@@ -20,7 +20,8 @@
 //! a disk that had been rolled back.
 //!
 //! The keeper's machine may be replaced, and return knowing nothing of that. Only the stopped node's disk can then show
-//! it. So that disk names its keeper, and the keeper's successor does not join by a census while the disk cannot save.
+//! it. So that disk names its keeper, and the keeper's successor does not join by a census while the disk cannot save. A disk
+//! that is only full then withdraws the stop, which needs no room.
 
 use minicbor::{Decode, Encode};
 
@@ -190,7 +191,7 @@ impl Recovery {
         self.forget_keeper();
     }
 
-    /// The keeper of the last stop has heard this process, or the log has gone past its final state.
+    /// The keeper of the last stop has heard this process, or the log has gone past its final state, or the disk has withdrawn it.
     pub fn forget_keeper(&mut self) {
         self.state.keeper.take_if(|_| !self.has_stopped);
     }

@@ -11,7 +11,7 @@ use crate::recovery::FinalState;
 use crate::seats::Seat;
 use crate::wire::Message;
 use crate::{
-    Consensus, DiskError, EntryId, HardState, Incarnation, LogId, LogIndex, Loss, LostLog, RecoveryState, Term,
+    Consensus, DiskError, EntryId, HardState, Incarnation, LogId, LogIndex, Loss, LostLog, Output, RecoveryState, Term,
 };
 
 /// Reports are a heartbeat apart, so an obstacle is logged only once it has lasted for this long.
@@ -100,6 +100,21 @@ impl Consensus {
         self.stop.as_ref().is_some_and(is_kept) && is_synced
     }
 
+    /// The answer to [`Output::WithdrawStop`].
+    pub fn stop_withdrawn(&mut self) {
+        self.recovery.forget_keeper();
+    }
+
+    /// The keeper's successor waits for this disk to save its claim. If it cannot, it is as good that nobody can vouch for it any more.
+    fn withdraw_stop_if_awaited(&mut self) {
+        let Some((member, keeper)) = self.recovery.state().keeper else { return };
+        let is_replaced = !self.recovery.seats().of(member).is_held_by(keeper);
+        if is_replaced && !self.saves_seats() && !self.recovery.has_stopped() && !self.is_withdrawing_stop {
+            self.is_withdrawing_stop = true;
+            self.outbox.push(Output::WithdrawStop);
+        }
+    }
+
     /// Why the group has no leader and what an operator can do about it, unless it will elect one by itself.
     pub fn advice(&self, now: Moment) -> Option<String> {
         let reports = self.reports();
@@ -137,6 +152,7 @@ impl Consensus {
         if let Some(is_rival_running) = self.superseded {
             return Err(DiskError::Superseded { is_rival_running });
         }
+        self.withdraw_stop_if_awaited();
         if self.is_voter() {
             return Ok(());
         }

@@ -127,6 +127,8 @@ pub enum Input {
     Cancel(Ticket),
     /// Every [`LogWrite`] up to this number is durable.
     LogSynced(u64),
+    /// [`Output::WithdrawStop`] is durable.
+    StopWithdrawn,
     /// The oldest open [`Apply`], whose batch has this index, has been carried out. Not urgent: it may wait for the next
     /// other input.
     Applied(LogIndex),
@@ -208,6 +210,9 @@ pub enum Output {
     },
     /// To be carried out in order.
     WriteLog(LogWrite),
+    /// Have the log name no keeper of the last graceful stop, ahead of any write that waits for room. If that can be done, report
+    /// [`Input::StopWithdrawn`].
+    WithdrawStop,
     /// To be carried out in order.
     Apply(Apply),
     Answer {

@@ -286,6 +286,7 @@ impl Driver {
                 self.services.network.send(clock::now(), to, &message, urgency)
             }
             Output::WriteLog(write) => self.log_writes.push(write),
+            Output::WithdrawStop => self.services.disk.clone().withdraw_stop(),
             Output::Apply(apply) => {
                 let answers = apply.outcomes.into_iter().map(|(ticket, outcome)| (self.reply_to(ticket), outcome));
                 let answers = answers.collect();

@@ -85,6 +85,7 @@ pub enum Task {
     Wake(Duration),
     ReadWallClock,
     Write(Write),
+    WithdrawStop,
     Transfer(TransferStep),
     /// Tells the node that a read of its store has failed, if that is still its store.
     ReportDamage {
@@ -149,6 +150,7 @@ impl Simulation {
             Task::Wake(at) if self.process(node).wake.take_if(|wake| *wake == at).is_some() => self.poll(node),
             Task::Wake(_) => Ok(()),
             Task::Write(write) => self.finish_write(node, write),
+            Task::WithdrawStop => self.withdraw_stop(node),
             Task::Transfer(step) => self.advance_transfer(node, step),
             Task::ReportDamage { generation } if generation == self.machine(node).disk.generation => {
                 self.input(node, crate::rot::damaged_store())
@@ -314,6 +316,7 @@ impl Simulation {
                 self.check_entry_sizes(node, &write)?;
                 self.write_log(node, write)?;
             }
+            Output::WithdrawStop => self.begin_to_withdraw_stop(node),
             Output::Apply(apply) => self.apply(node, apply),
             Output::Answer { ticket, outcome } => self.answer(node, ticket, outcome)?,
             Output::ReleaseOutcomes => self.release_outcomes(node)?,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Position};
-use tidemark_core::{Apply, Batch, DiskError, Input, LogIndex, LogWrite, Part, Replacement, Retention, WriteKind};
+use tidemark_core::{
+    Apply, Batch, DiskError, Input, LogIndex, LogWrite, Part, RecoveryState, Replacement, Retention, WriteKind,
+};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::coverage::Path;
@@ -95,6 +97,24 @@ impl Simulation {
         self.machine_mut(node).disk.unsynced.push_back(write);
         self.start_sync(node);
         Ok(())
+    }
+
+    pub(crate) fn begin_to_withdraw_stop(&mut self, node: NodeId) {
+        let delay = self.disk_time(node);
+        self.assign(node, delay, Task::WithdrawStop);
+    }
+
+    /// It needs no room, but a hung disk does not finish it.
+    pub(crate) fn withdraw_stop(&mut self, node: NodeId) -> Result<(), Violation> {
+        let disk = &mut self.machine_mut(node).disk;
+        if disk.hung.contains(&WriteKind::Log) {
+            self.assign(node, RETRY, Task::WithdrawStop);
+            return Ok(());
+        }
+        let recovery = Some(RecoveryState { keeper: None, ..disk.log_state().recovery });
+        disk.log.write(&LogWrite { recovery, ..LogWrite::default() });
+        disk.unsynced.iter_mut().filter_map(|write| write.recovery.as_mut()).for_each(|it| it.keeper = None);
+        self.input(node, Input::StopWithdrawn)
     }
 
     pub(crate) fn apply(&mut self, node: NodeId, mut apply: Apply) {

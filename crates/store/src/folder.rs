@@ -4,7 +4,7 @@
 //! tidemark-identity     whose data this is
 //! tidemark-unfinished   present while the folder is being made: all else is then rubbish
 //! tidemark-corrupt      says what damage a running node found
-//! raft-log/             segment files
+//! raft-log/             segment files, and an empty `stopped` after a graceful stop
 //! store-7/              RocksDB; the highest number is the node's store
 //! scratch-3/            a snapshot on its way in or out
 //! damaged-1/            all of the above, set aside until the site is known to have all that it held
@@ -94,6 +94,9 @@ impl DataFolder {
         }
 
         let log = DiskLog::open(&path.join(LOG), budget.segment_bytes, lock.clone())?;
+        if format >= Format::TWELVE {
+            log.forget_withdrawn_stop();
+        }
         if generation == 0 {
             return Err(OpenError::Store(corrupt(path, "has lost its store")));
         }
@@ -216,6 +219,13 @@ impl DataFolder {
             *marked = format;
         }
         Ok(())
+    }
+
+    /// Takes back the last graceful stop, durably and without needing room. Says whether it could: a program that knows only an
+    /// earlier format would not notice.
+    pub fn withdraw_stop(&self) -> Result<bool, DiskError> {
+        let is_known = self.format() >= Format::TWELVE;
+        if is_known { self.log.withdraw_stop().map(|()| true) } else { Ok(false) }
     }
 
     /// Makes every later `open` report corruption, for damage that is found while running.

@@ -24,3 +24,26 @@ fn a_census_does_not_count_a_process_that_has_stopped() {
     group.run(&[next, twin, again]);
     assert!(group.processes[again].consensus.is_voter());
 }
+
+/// The keeper is replaced while the disk that it would vouch for is full. That withdraws its stop, and restarts once more.
+#[test]
+fn a_site_goes_on_once_a_full_disk_has_withdrawn_its_stop_and_the_keeper_then_vouches_for_nothing() {
+    let mut group = Group::new(3);
+    let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+    let (stopped, third) = ((keeper + 1) % 3, (keeper + 2) % 3);
+    group.processes[stopped].consensus.stop(group.now);
+    group.run(&[0, 1, 2]);
+    let [witness, twin] = [stopped, keeper].map(|it| group.restart(it));
+    (group.processes[witness].consensus.is_disk_full, group.processes[witness].is_hung) = (true, true);
+    let mut disk = group.processes[witness].disk.clone();
+    group.run(&[twin, third, witness]);
+    assert!(!group.processes[twin].consensus.is_voter(), "the withdrawal is not durable yet");
+
+    group.processes[witness].consensus.stop_withdrawn();
+    group.run(&[twin, third, witness]);
+    group.write(&[twin, third]);
+    disk.state.recovery.keeper = None;
+    let again = group.start_on(stopped as u8, disk);
+    group.run(&[keeper, again]);
+    assert!(!group.processes[again].consensus.is_voter(), "neither has the write");
+}

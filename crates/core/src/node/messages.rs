@@ -207,6 +207,7 @@ impl Node {
                 )
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),
+            ConsensusOutput::WithdrawStop => Output::WithdrawStop,
         }));
     }
 

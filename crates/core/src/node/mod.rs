@@ -184,6 +184,7 @@ impl Node {
                 self.storage.space.note_written(WriteKind::Log);
                 self.consensus.log_synced(number)
             }
+            Input::StopWithdrawn => self.consensus.stop_withdrawn(),
             Input::Applied(index) => self.note_stored(index),
             Input::Flushed(number) => self.note_flushed(now, number),
             Input::Snapshot(id, event) => self.note_snapshot(now, id, event),

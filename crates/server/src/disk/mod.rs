@@ -104,6 +104,21 @@ impl Disk {
         })
     }
 
+    /// On a thread of its own, since the others may all be waiting for room.
+    pub fn withdraw_stop(self: Arc<Self>) {
+        let withdraw = move || match self.folder.withdraw_stop() {
+            Ok(false) | Err(DiskError::Full(_)) => {}
+            Ok(true) => {
+                info!("the disk cannot record another node's restart, so it has withdrawn its graceful stop");
+                self.mailbox.post(Event::Input(Input::StopWithdrawn));
+            }
+            Err(error) => self.fail(&error),
+        };
+        if let Err(error) = process::spawn("withdraw", withdraw) {
+            warn!(%error, "cannot withdraw the last graceful stop");
+        }
+    }
+
     /// Reports damage in this node's own data. Any thread may call it.
     pub fn report_damage(&self, damage: Damage, reason: &str) {
         self.mailbox.post(Event::Input(Input::Damaged { damage, reason: reason.into() }));

@@ -600,3 +600,19 @@ fn a_graceful_stop_is_not_vouched_for_in_a_site_of_five() -> Script {
     expect_advice(&cluster, nodes[1], "waits to hear from");
     cluster.finish().map(drop)
 }
+
+#[test]
+fn a_site_whose_keeper_has_crashed_goes_on_beside_a_disk_with_no_room_for_any_write() -> Script {
+    let (mut cluster, nodes) = start_with_size(3)?;
+    let [keeper, stopped, third] = nodes[..] else { unreachable!() };
+    cluster.commit(keeper, cluster.place("notes", "TOP"), 7)?;
+    stop_gracefully(&mut cluster, stopped)?;
+    cluster.inject(Fault::Kill(keeper))?;
+    let fill = |is_full| [Fault::DiskFull(stopped, is_full), Fault::Quota(stopped, WriteKind::Log, is_full)];
+    fill(true).into_iter().try_for_each(|fault| cluster.inject(fault))?;
+    [stopped, keeper].into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+    assert!(can_write(&mut cluster, third)?);
+    assert_eq!(cluster.log_state(stopped).recovery.keeper, None);
+    fill(false).into_iter().try_for_each(|fault| cluster.inject(fault))?;
+    cluster.finish().map(drop)
+}

@@ -9,9 +9,10 @@ mod recovery;
 mod salvage;
 mod scrub;
 mod segment;
+mod stop;
 mod supply;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -33,6 +34,7 @@ pub struct DiskLog {
     index: RwLock<Index>,
     tail: Mutex<Tail>,
     supply: Supply,
+    folder: PathBuf,
     _lock: Arc<FolderLock>,
 }
 
@@ -87,7 +89,17 @@ impl DiskLog {
         let segment = index.segments.back().expect("a log has a frame").clone();
         let supply = Supply::start(folder, segment_bytes, segment.number + 1, spare)?;
         let tail = Mutex::new(Tail::new(segment, offset, checksum)?);
-        Ok(Self { index: RwLock::new(index), tail, supply, _lock: lock })
+        Ok(Self { index: RwLock::new(index), tail, supply, folder: folder.into(), _lock: lock })
+    }
+
+    /// After this, and any crash, the log names no keeper of its last graceful stop. It does not wait for a write that is under way.
+    pub(crate) fn withdraw_stop(&self) -> Result<(), DiskError> {
+        stop::withdraw(&self.folder)
+    }
+
+    /// Before the first write. Opening has synced the folder, in case the last run died between the deletion and its sync.
+    pub(crate) fn forget_withdrawn_stop(&self) {
+        self.index.write().state.recovery.keeper.take_if(|_| !stop::stands(&self.folder));
     }
 
     fn append(&self, tail: &mut Tail, writes: &[LogWrite]) -> Result<(), DiskError> {
@@ -117,7 +129,9 @@ impl DiskLog {
         while let Some(segment) = index.pop_unused() {
             self.supply.give_back(segment);
         }
-        Ok(())
+        let after = index.state.recovery;
+        drop(index);
+        stop::follow(&self.folder, &frame.outline.before.recovery, &after)
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use tidemark_core::Part;
+use tidemark_base::Format;
+use tidemark_core::{Log, LogWrite, Part, RecoveryState};
 use tidemark_store::{DataFolder, Identity, OpenError};
 
 use crate::support::*;
@@ -192,4 +193,27 @@ fn a_folder_in_format_7_becomes_one_in_format_11_wherever_the_first_try_was_kill
     }
     std::fs::write(&file, in_format(13)).unwrap();
     assert!(refusal(folder.path(), &identity()).starts_with("has data in format 13, from a later release"));
+}
+
+#[test]
+fn a_withdrawn_stop_stays_so_although_a_later_write_names_its_keeper() {
+    let path = tempfile::tempdir().unwrap();
+    let stop = |number: u8| {
+        let process = minicbor::decode(&[number]).unwrap();
+        let recovery = RecoveryState { keeper: Some((1, process)), stopped: [Some(process); 3], ..Default::default() };
+        [LogWrite { recovery: Some(recovery), ..LogWrite::default() }]
+    };
+    let has_keeper = || open(path.path()).log().state().unwrap().recovery.keeper.is_some();
+    open(path.path()).log().write(&stop(1)).unwrap();
+    assert!(!open(path.path()).withdraw_stop().unwrap(), "the last release could still open this folder");
+    open(path.path()).raise_format(Format::TWELVE).unwrap();
+    assert!(has_keeper() && has_keeper());
+
+    let folder = open(path.path());
+    assert!(folder.withdraw_stop().unwrap());
+    folder.log().write(&stop(1)).unwrap();
+    drop(folder);
+    assert!(!has_keeper());
+    open(path.path()).log().write(&stop(2)).unwrap();
+    assert!(has_keeper());
 }
