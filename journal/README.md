@@ -108,6 +108,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Detours round a cut link](detours.md)
 - [Bad lines, and repair that does not feed itself](bad-lines.md)
 - [A slow port is not a lost one](slow-is-not-lost.md)
+- [The table of bad lines](the-table-of-bad-lines.md)
 - [A standby](standby.md)
 - [Gathering a lost port's rows without emptying a copy](gathering.md)
 - [A review of the commit path](review-of-the-commit-path.md)

@@ -77,7 +77,7 @@ Not built: leaving a lone client's commit untold until the next heartbeat, which
 ## Checks
 
 A third of the simulator's seeds with five sites or more now ask for cycles, and `many_ports/cycles.rs` has scripts. `verify` ran nine faults on 20 real ports on six cores. Sixteen promises were kept.
-**One was not:** with 90 links cut, two ports in North America did not reach each other. `5578debd` fails that episode in the same way. Their only detour is probably longer than the manual allows, but we did not confirm it.
+**One was not:** with 90 links cut, two ports in North America did not reach each other. `5578debd` fails that episode in the same way. We guessed that their only detour was too long, but [it was only found too late](the-table-of-bad-lines.md#many-cut-links).
 
 Under `"carry"`, on 30 ports with three cut off, two runs of three refused no booking elsewhere. One refused 12 of 5,200, and its messages were not kept. The loss added 9 to 17% to the wake-ups in its first seconds, against 22% in the one run before the search was changed.
 

@@ -162,6 +162,9 @@ pub struct Ping {
     /// Work is queueing at the sender, so the receiver should hold its wide writes back.
     #[n(36)]
     pub is_strained: Option<bool>,
+    /// The sender keeps standing still for up to this long, so gaps of that length are not the link's fault.
+    #[n(37)]
+    pub stalls: Option<Duration>,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.

@@ -6,7 +6,7 @@
 //!
 //! A search is dear, and begins well before a peer counts as unreachable. So a link that has often fallen quiet and come back by itself
 //! must be quiet for longer than it has lately been, if its round trips are unsteady too. One on which the stream is
-//! arriving is not quiet at all.
+//! arriving is not quiet at all. One that has just come back may be far longer than it was, and first has the time to show that.
 //!
 //! The sender names the whole way, so relays keep nothing, and the rest of the node does not know of detours.
 //! In particular a site is unreachable just when its pings say so: looking for a detour puts off no refusal.
@@ -35,6 +35,8 @@ use crate::{DetourStatus, Message, Output};
 const PROBATION: Duration = Duration::from_secs(5);
 /// A cluster file may understate a round trip, and a line may get longer for good.
 const USUAL_AFTER: Duration = Duration::from_secs(60);
+/// A link that has carried nothing for this long may come back on another line.
+const OUTAGE_MIN: Duration = Duration::from_millis(2500);
 /// How often a link may fall quiet and come back before that is taken for its noise.
 const LAPSES: Budget = Budget::new(4, Duration::from_secs(8));
 
@@ -70,6 +72,10 @@ struct Link {
     /// The same, however little it is.
     unrest: Duration,
     lapses: Budget,
+    /// When it was heard again after an outage, until an echo shows that it is no longer than it was.
+    returned_at: Option<Moment>,
+    /// Whether, as of the last review, it or this site's whole line has only just come back.
+    is_spared: bool,
 }
 
 impl Default for Link {
@@ -88,6 +94,8 @@ impl Default for Link {
             gaps: Range::new(PROBATION),
             round_trips: Range::new(USUAL_AFTER),
             lapses: LAPSES,
+            returned_at: None,
+            is_spared: false,
         }
     }
 }
@@ -106,6 +114,15 @@ impl Link {
             self.gaps.note(now, unheard.max(unanswered));
             self.lapses.spend(now, 1);
         }
+        if unheard >= OUTAGE_MIN {
+            self.returned_at = Some(now);
+        }
+        self.returned_at.take_if(|_| touch.answered_at > answered_at && self.excess.is_zero());
+    }
+
+    /// Whether the link itself has just come back, so that an echo may be on its way.
+    fn is_returning(&self, now: Moment) -> bool {
+        self.returned_at.is_some_and(|at| now.since(at).max(now.since(self.data_at)) < ROUND_TRIP_MAX)
     }
 
     /// For how long it must be quiet to seem down.
@@ -114,6 +131,11 @@ impl Link {
         // Noise shows in the round trips too. Without that the gaps were cuts, and each would put the next search off further.
         let noise = noise.min(timeouts.usual_quiet() + 4 * self.unrest);
         noise.max(timeouts.usual_quiet() + 2 * self.excess).min(2 * timeouts.silence + self.excess.min(ROUND_TRIP_MAX))
+    }
+
+    /// Whether it has a detour, and no probe of the link itself has been answered for this long since.
+    fn is_down(&self, now: Moment, span: Duration) -> bool {
+        self.detour.as_ref().is_some_and(|(_, since)| now.since(self.echoes.1.max(*since)) >= span)
     }
 
     /// Whether the line itself is bad, which no way through other sites would mend.
@@ -233,6 +255,7 @@ impl Detours {
             link.unrest = latest.saturating_sub(usual);
             link.note_gaps(now, touch, self.context.tuning.timeouts.usual_quiet());
         }
+        self.spare_returning_links(now, &touches);
         let changed =
             touches.iter().filter(|touch| self.review(now, format, touch, outputs)).map(|touch| touch.site).collect();
         self.probe(now, &touches, outputs);
@@ -265,9 +288,8 @@ impl Detours {
     /// The sites whose own link has been silent for long enough to count as down, with the relays that are used instead.
     pub fn in_use(&self, now: Moment) -> impl Iterator<Item = (SiteId, &[NodeId])> {
         self.links.iter().filter_map(move |(&site, link)| {
-            let (way, since) = link.detour.as_ref()?;
-            let is_down = now.since(link.echoes.1.max(*since)) >= self.context.tuning.timeouts.silence;
-            is_down.then(|| (site, &way[1..way.len() - 1]))
+            let (way, _) = link.detour.as_ref()?;
+            link.is_down(now, self.context.tuning.timeouts.silence).then(|| (site, &way[1..way.len() - 1]))
         })
     }
 
@@ -284,6 +306,14 @@ impl Detours {
             through: relays.iter().map(|relay| name(relay.site)).collect(),
         };
         working.map(describe).collect()
+    }
+
+    /// When a whole line comes back, its connections are made one by one. A way through the first would only load that same line.
+    fn spare_returning_links(&mut self, now: Moment, touches: &[Touch]) {
+        let is_returning = |touch: &Touch| self.links[&touch.site].is_returning(now);
+        let is_line_returning = touches.iter().any(is_returning)
+            && touches.iter().all(|touch| is_returning(touch) || now.since(touch.heard_at) >= OUTAGE_MIN);
+        self.links.values_mut().for_each(|link| link.is_spared = is_line_returning || link.is_returning(now));
     }
 
     fn note_arrival(&mut self, (now, until): (Moment, Moment), site: SiteId, way: Way, is_echo: bool) {
@@ -304,14 +334,17 @@ impl Detours {
 
     /// Returns whether it has taken a new detour.
     fn review(&mut self, now: Moment, format: Format, touch: &Touch, outputs: &mut Vec<Output>) -> bool {
+        let first_relay = self.links.get(&touch.site).and_then(|link| Some(link.detour.as_ref()?.0[1].site));
+        let relays_excess = first_relay.and_then(|site| self.links.get(&site)).map_or(Duration::ZERO, |it| it.excess);
         let Some(link) = self.links.get_mut(&touch.site) else { return false };
         let (quiet, silence) = (link.quiet(now, &self.context.tuning.timeouts), self.context.tuning.timeouts.silence);
         link.offer.take_if(|offer| offer.at <= touch.answered_at || now >= offer.until);
-        let has_had_its_chance =
-            link.detour.as_ref().is_none_or(|(way, since)| now.since(*since) >= round_trip(&self.context, way) + quiet);
+        let has_had_its_chance = link.detour.as_ref().is_none_or(|(way, since)| {
+            now.since(*since) >= round_trip(&self.context, way) + relays_excess.min(ROUND_TRIP_MAX) + quiet
+        });
         // Its pings may still come, if the link is cut one way. It then notices first, and its probes show the way.
         let is_failing = now.since(touch.answered_at.max(link.echoes.1)) >= quiet && has_had_its_chance;
-        if let Some(offer) = link.offer.take_if(|_| is_failing) {
+        if let Some(offer) = link.offer.take_if(|_| is_failing && !link.is_spared) {
             tracing::debug!(to = self.context.name(touch.site), way = ?offer.way, "taking a detour");
             link.detour = Some((offer.way, now));
             return true;
@@ -343,11 +376,14 @@ impl Detours {
         let (timeouts, silence) = (&self.context.tuning.timeouts, self.context.tuning.timeouts.silence);
         let is_quiet = |touch: &&Touch| touch.is_quiet(now, self.links[&touch.site].quiet(now, timeouts));
         let has_third = self.context.placement().site_count() > 2;
-        let sought = || touches.iter().filter(|touch| touch.is_needed && has_third).filter(is_quiet);
+        let is_wanted = |touch: &&Touch| touch.is_needed && has_third && !self.links[&touch.site].is_spared;
+        let sought = || touches.iter().filter(is_wanted).filter(is_quiet);
         let explores = sought().any(|touch| now.since(touch.answered_at) >= silence);
         // The lost site's own search goes on in haste, and its probes show the way to this one too.
         let is_missed = |site| !touches.iter().any(|touch| touch.site == site && touch.is_done_without);
-        let is_urgent = |site| !self.links[&site].is_troubled(now) && is_missed(site);
+        // While the link itself is down, its gaps and delays are those of its detours, which another may mend.
+        let is_hopeful = |link: &Link| !link.is_troubled(now) || link.is_down(now, ROUND_TRIP_MAX);
+        let is_urgent = |site| is_hopeful(&self.links[&site]) && is_missed(site);
         let mut search = std::mem::take(&mut self.search);
         let working = || {
             let leaders = touches.iter().filter(|touch| !is_quiet(touch)).filter_map(|touch| touch.leader);
@@ -357,8 +393,11 @@ impl Detours {
         for (way, site) in
             search.poll(&self.context, now, (sought().map(|it| it.site).collect(), explores), is_urgent, working)
         {
-            // Only the leader answers, and it may be a new one.
-            let ways = self.context.placement().nodes(site).map(|node| [&way[..], &[node]].concat());
+            // Only the leader answers. A new one would at first be heard on the link itself, or else be searching too.
+            let is_recent = |it: &&Touch| now.since(it.answered_at) < silence && !self.has_detour(site);
+            let leader = touches.iter().find(|it| it.site == site).filter(is_recent).and_then(|it| it.leader);
+            let nodes = self.context.placement().nodes(site).filter(|&node| leader.is_none_or(|it| it == node));
+            let ways = nodes.map(|node| [&way[..], &[node]].concat());
             outputs.extend(ways.map(|way| send(way, Cargo::Probe(introduction(&self.context)))));
         }
         self.search = search;

@@ -1,10 +1,11 @@
 //! Chooses which ways to try, to the sites that have fallen quiet.
 //!
 //! Each try extends a way that is known to work by one link, so in time the search covers every site that can be reached
-//! at all. Short ways go first. After a first burst it goes at a fixed pace, however large the network is. That slows once
+//! at all. Links often fail together, so relays that already serve another cut link go first, then those that have been tried least,
+//! and then short ways. After a first burst it goes at a fixed pace, however large the network is. That slows once
 //! the sites have stayed lost for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::repair::Budget;
@@ -77,21 +78,27 @@ impl Search {
             return Vec::new();
         }
         let new_count = sought.iter().filter(|site| !self.sought.contains(site) && is_urgent(**site)).count();
-        let new_count = self.bursts.spend(now, new_count as u32) as usize;
-        if !sought.iter().any(|&site| is_urgent(site)) {
+        if new_count > 0 {
+            self.haste_until = now + HASTE_LIFE;
+        } else if !sought.iter().any(|&site| is_urgent(site)) {
             self.haste_until = now;
+        }
+        let new_count = self.bursts.spend(now, new_count as u32) as usize;
+        // If a site that has been found is lost again, the ways that answered must not be the last in line.
+        let found = Vec::from_iter(self.sought.iter().filter(|site| !sought.contains(site)));
+        if !found.is_empty() {
+            self.tried.retain(|(_, to), _| !found.contains(&to));
         }
         self.sought = sought;
         if new_count == 0 && now < self.next_beat {
             return Vec::new();
         }
         let timeouts = &context.tuning.timeouts;
-        if new_count > 0 {
-            self.haste_until = now + HASTE_LIFE;
-        }
         self.next_beat = now + timeouts.heartbeat * if now < self.haste_until { 1 } else { BEATS_WITHOUT_HASTE };
 
         let mut ways = working();
+        let relays =
+            BTreeSet::from_iter(ways.values().flat_map(|way| way.iter().skip(1).rev().skip(1).map(|it| it.site)));
         let avoids_sought = |way: &Way| way.iter().all(|node: &NodeId| !self.sought.contains(&node.site));
         self.echoed
             .retain(|site, (way, at)| now.since(*at) < ECHO_LIFE && avoids_sought(way) && !ways.contains_key(site));
@@ -102,6 +109,7 @@ impl Search {
         let mut tries = Vec::new();
         for (&from, way) in &ways {
             let so_far = round_trip(context, way);
+            let misses = self.sought.iter().filter(|&&to| self.tried.contains_key(&(from, to))).count();
             for &to in if explores { &unsure } else { &self.sought } {
                 let tried = self.tried.get(&(from, to)).copied();
                 let is_useful = self.echoed.get(&to).is_none_or(|(_, at)| now.since(*at) >= ECHO_LIFE / 5);
@@ -112,6 +120,8 @@ impl Search {
                     tries.push((
                         tried,
                         !self.sought.contains(&to),
+                        !relays.contains(&from),
+                        misses,
                         so_far + context.plan.round_trip(from, to),
                         from,
                         to,

@@ -10,6 +10,7 @@ mod proof;
 mod questions;
 mod rhythm;
 mod silence;
+mod stalls;
 mod time_lead;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -52,6 +53,8 @@ pub(super) struct Contacts {
     assurances: Assurances,
     /// When this node last woke from a pause.
     woke_at: Moment,
+    /// When the last of its [`stalls`] ended, and how long they are if that was not the first.
+    stalls: Option<(Moment, Option<Duration>)>,
 }
 
 #[derive(Default)]
@@ -71,6 +74,8 @@ struct Contact {
     round_trip: Option<Duration>,
     /// By how much its latest ping took longer than is allowed for. See [`silence`].
     excess: Duration,
+    /// What that ping said of its sender's [`stalls`].
+    stalls: Duration,
     clock_offset: ClockOffset,
     time_lead: TimeLead,
     visible_through: Tick,
@@ -256,6 +261,7 @@ impl Contacts {
             interest,
             assurances: given,
             woke_at,
+            stalls: None,
         };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
@@ -391,13 +397,13 @@ impl Contacts {
         self.contact(site).wanted_until = now + 2 * self.context.tuning.timeouts.silence;
     }
 
-    /// The sites that are silent, or take far longer to answer than the plan says.
+    /// The sites that are silent, or take far longer to answer than the plan says, and not only for their own [`stalls`].
     pub fn troubled(&self, now: Moment) -> impl Iterator<Item = SiteId> {
         let Context { plan, site: own, tuning, .. } = &*self.context;
         let is_troubled = move |(site, contact): &(&SiteId, &Contact)| {
             let is_slow =
-                contact.round_trip.is_some_and(|it| is_far_slower(it, plan.round_trip(*own, **site), Duration::ZERO));
-            contact.is_silent(now, tuning.timeouts.silence) || is_slow && now < contact.needed_until
+                contact.round_trip.is_some_and(|it| is_far_slower(it, plan.round_trip(*own, **site), contact.stalls));
+            contact.is_silent(now, tuning.timeouts.silence + contact.stalls) || is_slow && now < contact.needed_until
         };
         self.sites.iter().filter(is_troubled).map(|(&site, _)| site)
     }

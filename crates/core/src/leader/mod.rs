@@ -178,6 +178,11 @@ impl Leader {
         self.clocks.excuse_silence(now, away);
     }
 
+    /// As [`Self::excuse_silence`], also for a time that needs no excuse.
+    pub fn note_stall(&mut self, now: Moment, away: Duration) {
+        self.contacts.note_stall(now, away);
+    }
+
     /// No member is admitted, and so none that has restarted serves, until the other sites have been asked.
     pub fn canvass_holders(&mut self, now: Moment) {
         self.canvass = Canvass::new(&self.context, now, &self.pending.frontier);
@@ -527,6 +532,7 @@ impl Leader {
         let (mut touches, filled) = (self.touches(now), Vec::from_iter(self.filled_lines(now)));
         touches.iter_mut().filter(|it| filled.contains(&it.site)).for_each(|it| it.answered_at = it.heard_at);
         touches.iter_mut().for_each(|it| it.is_done_without = self.does_without(now, it));
+        touches.iter_mut().for_each(|it| it.lull += self.contacts.stalls_with(now, it.site));
         touches
     }
 

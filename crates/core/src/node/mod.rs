@@ -434,6 +434,9 @@ impl Node {
     fn note_running(&mut self, now: Moment) {
         let usual = 3 * self.context.tuning.timeouts.heartbeat;
         let away = now.since(std::mem::replace(&mut self.ran_at, now));
+        if away > usual * 2 / 3 {
+            self.leader.iter_mut().for_each(|leader| leader.note_stall(now, away));
+        }
         if away > usual {
             self.grace_until = now + usual;
             self.leader.iter_mut().for_each(|leader| leader.excuse_silence(now, away));

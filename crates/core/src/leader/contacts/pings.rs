@@ -109,7 +109,7 @@ impl Contacts {
     pub fn hear<'a>(&mut self, now: Moment, time: NetworkTime, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
         let assured_for = self.context.tuning.timeouts.assurance();
-        let was_lost = self.is_lost(now, from.site);
+        let (was_lost, stalls) = (self.is_lost(now, from.site), self.believed(ping.stalls));
         if self.leader(from.site).is_none() {
             self.find_rhythm(from.site);
         }
@@ -141,6 +141,7 @@ impl Contacts {
         contact.relay_keys.theirs = ping.relay_key;
         (contact.schema_in_force, contact.is_hurried) = (ping.schema_in_force, ping.is_hurried);
         contact.strained_until = if ping.is_strained == Some(true) { now + silence } else { now };
+        contact.stalls = stalls;
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
@@ -241,6 +242,7 @@ impl Contacts {
                 is_time_provisional: host.time.is_provisional().then_some(true),
                 next_within: part.map(Part::period),
                 is_strained: self.is_strained.then_some(true),
+                stalls: self.own_stalls(now),
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.
             let quiet_max = 3 * heartbeat + contact.slack() / 4 + contact.rhythm.lull;

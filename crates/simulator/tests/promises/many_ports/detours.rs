@@ -72,6 +72,26 @@ fn the_only_way_is_found_though_it_passes_three_ports() -> Script {
     ports.cluster.finish().map(drop)
 }
 
+/// Each cut ends a detour, and the bridge is the furthest port. That used to look like a bad line, on which the search is slow.
+#[test]
+fn when_links_are_cut_one_by_one_until_one_port_joins_two_halves_all_are_in_reach_two_seconds_later() -> Script {
+    let mut ports = Ports::new(15, |mix| {
+        let round_trips = &mut std::sync::Arc::make_mut(&mut mix.plan).round_trips;
+        (1..15).for_each(|site| (round_trips[0][site], round_trips[site][0]) = (millis(200), millis(200)));
+    })?;
+    for (near, far) in (1..8).flat_map(|near| (8..15).map(move |far| (near, far))) {
+        ports.strike(Fault::CutLinks, &[(near, far), (far, near)])?;
+        ports.cluster.run_for(millis(150))?;
+    }
+    // Noticing, a probe's echo and a ping's take over half of that.
+    ports.cluster.run_for(millis(2000))?;
+    for site in (0..15).map(SiteId) {
+        let streams = ports.cluster.status(node_of(site)).unwrap().leading.streams;
+        assert!(streams.iter().all(|it| it.reachable), "{site:?}: {streams:?}");
+    }
+    ports.cluster.finish().map(drop)
+}
+
 #[test]
 fn a_write_is_refused_half_a_second_after_the_last_way_to_its_eager_peer_is_cut() -> Script {
     let (mut ports, last) = (Ports::with_two_lanes(4)?, SiteId(3));

@@ -27,6 +27,31 @@ fn beside_a_port_that_suddenly_is_500_ms_further_off_no_booking_is_refused() -> 
     Ok(())
 }
 
+#[test]
+fn a_port_that_comes_back_on_a_far_longer_line_takes_no_detour_and_is_read_within_six_round_trips() -> Script {
+    let mut ports = Ports::with_two_lanes(7)?;
+    let links = Vec::from_iter((0..7).filter(|&it| it != SLOW.0).flat_map(|it| [(it, SLOW.0), (SLOW.0, it)]));
+    ports.strike(Fault::CutLinks, &links)?;
+    ports.cluster.inject(Fault::LongLine(SLOW, millis(700)))?;
+    // The outage, and four round trips to connect. The connections are made one by one.
+    ports.send(3000 + 4 * 1500, Ports::booking)?;
+    let sealed = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = sealed.clone();
+    ports.cluster.tap_with_detours(move |from, _, message| {
+        let is_own = message.detour_ends().is_some_and(|(first, _)| first == from && from.site == SLOW);
+        count.set(count.get() + u32::from(is_own && format!("{message:?}").contains("Sealed")));
+    });
+    for link in links.chunks(2) {
+        ports.strike(Fault::MendLinks, link)?;
+        ports.send(100, Ports::booking)?;
+    }
+    ports.send(2000 + 2 * 1500 - 600, Ports::booking)?;
+    let sent = ports.send(2000, Ports::booking)?;
+    ports.results(&sent)?;
+    assert_eq!(sealed.get(), 0);
+    ports.cluster.finish().map(drop)
+}
+
 /// Such a write is not refused at once, but it is when the gap has ended.
 #[test]
 fn a_write_that_starts_well_into_a_cut_of_a_slow_line_is_refused_although_the_cut_is_soon_mended() -> Script {
@@ -77,6 +102,25 @@ fn among_many_neighbours_jitter_moves_no_lead_and_repair_stays_under_a_fifth_of_
     assert!(5 * probes < usual, "{probes} probes, and {usual} messages are usual");
     assert_eq!(cluster.elections(), elections);
     cluster.finish().map(drop)
+}
+
+#[test]
+fn a_port_that_keeps_standing_still_is_soon_neither_searched_for_nor_surveyed() -> Script {
+    for stopped in [110, 200, 400] {
+        let Ports { mut cluster, .. } = nine_ports()?;
+        let mut probes = Vec::new();
+        for _ in 0..4000 / (stopped + 40) {
+            probes.push(cluster.traffic().probes);
+            cluster.inject(Fault::Pause(node_of(SiteId(4))))?;
+            cluster.run_for(millis(stopped))?;
+            cluster.inject(Fault::Resume(node_of(SiteId(4))))?;
+            cluster.run_for(millis(40))?;
+        }
+        let later = cluster.traffic().probes - probes[probes.len() / 2];
+        assert!(later < 20, "{later} from 2 s on, with stalls of {stopped} ms: {probes:?}");
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 fn messages_during_bookings(ports: &mut Ports) -> Result<(u64, Vec<Sent>), Violation> {

@@ -1,0 +1,48 @@
+# The table of bad lines
+
+The third part of [bad lines](bad-lines.md). All its targets were run together for the first time, over real TCP, and what missed was traced.
+
+## Many cut links
+
+`verify` on 20 ports broke "what a fault does not touch goes on" with 90 links cut. [We had guessed](cycles.md#checks) that the only detour was too long. **That was wrong.** The logs showed that
+it worked once it was found, and that finding it took 2 to 5 s. `verify` cuts the links one by one, so each cut ends the detours that had just been taken. Three things then went wrong.
+
+| cause | change |
+| --- | --- |
+| A link whose detours kept ending looked noisy, and the budget of bursts was empty. Either slowed the search to five tries a second. | A link that has been down for 2 s is sought in haste whatever its gaps. Haste no longer needs a burst. |
+| Ways were tried least recently first, so the one that had answered last time was the last in line. | A site's tries are forgotten once it is found. |
+| Each lost site was sought through all the near relays before any far one. | Relays that serve another cut link go first, and then those that have been tried least. |
+
+The simulator's example `troubled_network bridge` does the same to 20 ports. Just after the last cut, 27 and 35 holders were out of reach, and the last was found after 3.3 and 2.5 s.
+With the first two changes and the relays that serve, the same two seeds had 4 and 8, and took 0.5 and 0.8 s. The worst of four seeds took 1.5 s. The three were not measured apart.
+
+## A starved port
+
+[On 100 machines](pushed-to-the-limits.md) a port with most of its CPU stolen had its packets quadrupled. `troubled_network starved` stops all of a port's nodes again and again, with 40 ms in between.
+Each neighbour took the gaps for a bad link, and searched and surveyed.
+
+| option | why not, or why |
+| --- | --- |
+| Learn the noise sooner, from fewer than four lapses | A link that is cut twice would be searched late, which [was a bug](bugs/repeated_cuts_are_taken_for_noise.md). |
+| Smaller budgets | They are for each site, and a port has many neighbours. |
+| The leader says in its pings for how long it keeps standing still | Chosen (`contacts/stalls.rs`). It alone knows. Only searches and surveys go by it, and only from the second stall in 2 s. |
+| A first search probes only the leader that was last heard, and not all its site's nodes | Chosen too. It halves the first burst. |
+
+Messages a second on that port's own line, in the first 5 s and the third 5 s. About 920 are usual.
+
+| it stands for | before | its pings say so | also from 100 ms, and only the leader is probed |
+| --- | --- | --- | --- |
+| 100 ms | not run | 2,175; 1,190 | 1,330; 889 |
+| 150 ms | 2,451; 1,347 | 1,658; 1,076 | 1,469; 1,067 |
+| 400 ms | 2,716; 1,982 | 1,849; 1,503 | 1,780; 1,500 |
+
+What is left at 400 ms is pings to all three nodes, and the followers' answers in their leader's place. Those keep the other ports writing if only the leader is starved, so they stay.
+**The cost:** a link that is cut while one end keeps stalling is searched later, by the length of a stall.
+
+## A return over a very long line
+
+The logs of a return with a round trip of 1.4 s showed repair feeding itself. The connections come up one by one, so the first carried probes for all the others. Each detour was then given only its *planned* round trip,
+and replaced, with everything sent twice into connections that were still in slow start. With a detour in place the leader's late echoes no longer counted, so it handed over, twice.
+
+A link that is heard again after 2.5 s now has 2 s to echo before any detour is sought or taken, and so has the whole line if all its links were out. An echo that shows no more delay than before ends that at once.
+A detour's chance also allows for the delay on its first link.
