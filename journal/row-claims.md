@@ -55,10 +55,23 @@ A job is two blocks, and so three commits here, against two there.
 I took the entries' cadence for the limit, and was wrong: the third step's gain is lost in the noise. With `pgbench` in place of Python, the last two together took 590 to 694, where PostgreSQL
 does 2,970. Before the last, runs ahead took a quarter of the node's CPU, and at a queue's head nearly all are wasted.
 
-That is 45 to 49% of PostgreSQL's rate, just short of the half that was wanted.
+That is 45 to 49% of PostgreSQL's rate, short of the half that was wanted. A later look, with eight worker processes and a plain build, gave less, and one more guess failed:
 
-With three nodes, the leader killed a third of the way, and the workers on the other two, each of the 10,000 jobs ran once, and no worker died. With the workers on the leader itself, their connections went with it.
-No job ran twice, but four stayed `doing`, of which one had not run. procrastinate leaves those to its own retry of stalled jobs, which that trial did not run.
+| the data is on | PostgreSQL | Tidemark | with no wait for company while most commits are a queue's |
+| --- | --- | --- | --- |
+| a disk that others were using | 1,031, 1,035 | 399, 422 | 400, 362 |
+| tmpfs | 1,710, 1,743 | 563 | 587, 551 |
+
+A COMMIT took 3 ms, and on a crowded machine requests gather for 4, so I blamed the cadence again. That change was committed and reverted. With it all four cores were full,
+and the node took 2.4 ms of CPU for a job, where PostgreSQL and its workers together take 2.3. Half of that is SQL, and no function has over 3%.
+
+| 10,000 jobs, with a kill a third of the way | left `doing` | after procrastinate's retry of stalled jobs |
+| --- | --- | --- |
+| Three nodes, the workers on the two that live | 0, and no worker died | Each ran once. |
+| Three nodes, the workers on the killed leader | 2 | All succeeded. Those two ran twice. |
+| PostgreSQL, stopped with `-m immediate` and started again | 1 | All succeeded. That one ran twice. |
+
+So a job stays `doing` when its worker loses the connection, on either server. An earlier trial on the leader left four, of which one had not run.
 
 **What stands in the way** is that each statement runs three times: on the snapshot, for the claim or for its ids, and at COMMIT. The leader's thread has three of a job's six runs, each with five partial indexes,
 a foreign key and a trigger. With one client a COMMIT takes 0.8 to 0.9 ms against 0.3, and with eight that thread is 65% busy. A COMMIT could keep the claiming run, if nothing that it has read has changed.

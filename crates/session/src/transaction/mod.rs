@@ -567,6 +567,7 @@ impl Transaction {
     /// For a replay of `call` that read `reads`, and did not give the answer that the client saw.
     fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
+        let is_outrun_lookup = self.is_outrun_lookup(call);
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
         let has_asked_for_lease =
             self.leased_retry().is_some() || self.earlier_rehearsal.is_some() || self.pass.is_some();
@@ -591,7 +592,7 @@ impl Transaction {
                 Box::new(RetryHint { first: first.statement.clone(), remedy: remedy(Arc::new(rehearsal)) })
             })
         };
-        Cause::AnswerChanged { call, row, retry_hint, is_outrun_lookup: self.is_outrun_lookup(call) }
+        Cause::AnswerChanged { call, row, retry_hint, is_outrun_lookup }
     }
 
     /// The rows that its retry queues for, if a replay that read `reads` has lost, most likely for the `culprit`. There may be too

@@ -32,6 +32,13 @@ fn only_a_blocks_first_lookups_lapse_and_only_if_its_session_has_asked() {
             assert_eq!(block.error[&'H'].contains(SETTING), value == "off", "{reads}");
         }
     }
+    // Airflow's next statement only reads.
+    let mut block = Wire::connect(&cluster.dsn("A"));
+    block.value(&format!("BEGIN; {lookup}"));
+    other.query("CREATE TABLE pools (k int)").replies();
+    block.check("SELECT k FROM pools", "!40001; failed");
+    assert!(block.error[&'H'].contains(SETTING), "{:?}", block.error);
+
     other.query("CREATE ROLE tool").replies();
     for target in ["ROLE tool", "DATABASE tidemark"] {
         other.check(&format!("ALTER {target} SET {SETTING} = on"), "!0A000; idle");
