@@ -219,7 +219,8 @@ impl RowQueues {
             let loser = circle.into_iter().find(has_no_rows).unwrap_or(locker);
             self.holders.leave(loser, waiting);
             if loser == locker {
-                return self.holders.enqueue(locker, keys, is_hasty, waiting);
+                // In haste it would be ahead of the others in the circle again, and two such would take turns at losing.
+                return self.holders.enqueue(locker, keys, false, waiting);
             }
             waiting.wake(Blocker::RowQueue(loser));
         }
@@ -235,5 +236,32 @@ impl RowQueues {
             }
         }
         keys.extend(kept);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{Placement, PlacementSpec};
+
+    use super::*;
+    use crate::context::testing::context_at;
+
+    /// One has a row, and wants a second, for which it stands behind many that have stepped aside. Two with passes want both.
+    #[test]
+    fn two_hasty_lockers_do_not_take_turns_at_losing_a_circle() {
+        let placement = Placement::new(PlacementSpec { sites: [("A".into(), 1)].into(), ..PlacementSpec::default() });
+        let (mut queues, waiting) = (RowQueues::new(context_at("A", placement)), &mut Waiting::default());
+        let (rows, holder) = ([&b"first"[..], b"second"].map(Bytes::from_static), LockerId(100));
+        assert!(queues.enqueue(holder, &rows[..1], false, waiting) && queues.holders.grant(holder, Moment(1), false));
+        for other in (0..14).map(LockerId) {
+            queues.enqueue(other, &rows[1..], false, waiting);
+        }
+        assert!(!queues.enqueue(holder, &rows, false, waiting));
+        let hasty = [101, 102].map(LockerId);
+        assert!(hasty.iter().all(|&locker| !queues.enqueue(locker, &rows, true, waiting)));
+        (0..14).for_each(|other| queues.step_aside(LockerId(other), waiting));
+        // Each runs as it comes to the front of the second line.
+        assert!(hasty.iter().all(|&locker| !queues.enqueue(locker, &rows, true, waiting)));
+        assert!(queues.holders.enqueue(holder, &rows, false, waiting), "one of them is in its way again");
     }
 }
