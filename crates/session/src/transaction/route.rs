@@ -239,8 +239,9 @@ impl Transaction {
         if self.route.away.is_none_or(Away::is_guess)
             && let Step::Refused(Refusal::Stopped(stop)) = self.try_out(None, attempt)
         {
-            // Only a write of this site's own rows is stopped by a copy that is held.
-            let is_own_write = matches!(stop, Stop::NotHeld(it) if self.holding_mode(it).is_some());
+            // Only a write of this site's own rows is stopped by a copy that is held. The view's plan may be newer than the transaction's.
+            let is_held = |it| attempt.view.plan().placement.holding(self.location.site, it).is_some();
+            let is_own_write = matches!(stop, Stop::NotHeld(it) if is_held(it));
             let mut tried = std::mem::take(&mut self.route.visited);
             if let Stop::NotHeld(copy) = stop {
                 tried.extend(self.location.plan.destination(self.location.site, copy).filter(|_| is_own_write));
