@@ -37,7 +37,10 @@ wrong, counts, told, sleeper = [], collections.Counter(), [], []
 def take_turn(connection, site):
     sql(connection, "SET statement_timeout = '3s'")
     GIVEN["control"] or sql(connection, "SELECT pg_advisory_lock(7)")
+    # With no copy, only a block is answered by the owner.
+    site == "D" and sql(connection, "BEGIN")
     n = sql(connection, "SELECT n FROM counter WHERE port = 'A' AND k = 0")[0][0] + 1
+    site == "D" and sql(connection, "COMMIT")
     if sleeper == [site]:
         sleeper.append("cut"), must(folder, "fault", "partition", site, "rest"), time.sleep(19), must(folder, "fault", "heal")
         time.sleep(2), sleeper.clear()
