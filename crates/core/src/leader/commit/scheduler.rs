@@ -224,6 +224,7 @@ impl Scheduler {
 
     pub fn begin_poll(&mut self, env: &mut Environment) {
         let turn = self.admission.note_poll(env.now);
+        self.strain.note_poll(env.now);
         env.outputs.extend(self.prefetch.start_jobs(env.view, env.pending).map(Output::RunInBackground));
         self.execution.begin_poll(env.pending, turn);
         if self.execution.long.has_site() {
@@ -276,6 +277,9 @@ impl Scheduler {
         }
         if !self.has_work() && self.prefetch.len() < RUNNING_AHEAD_USUAL {
             self.strain.note_drained(env.now);
+            if env.pending.cadence.is_in_cycles() {
+                self.strain.note_rest();
+            }
         }
         if let Some(runs) = self.execution.exhausted_after().filter(|_| self.has_work()) {
             self.admission.note_cut_short(env.now, runs);

@@ -42,6 +42,8 @@ pub(in crate::leader) struct Gauge {
     drained_at: Moment,
     /// Since then.
     arrivals: u32,
+    /// Whether the leader has been letting work gather for its next [cycle](crate::node::resting) since then. That is no queue.
+    is_resting: bool,
     /// The length of the last such spells, less the time between them, and when the last ended.
     queueing: (Duration, Moment),
     /// Halved twice a second.
@@ -65,6 +67,7 @@ impl Gauge {
         Self {
             drained_at: Moment(0),
             arrivals: 0,
+            is_resting: false,
             queueing: (Duration::ZERO, Moment(0)),
             wide_rows: (0, Moment(0)),
             wait,
@@ -85,7 +88,18 @@ impl Gauge {
         (self.drained_at, self.arrivals) = (now, 0);
     }
 
-    /// Whether that has been so for most of the last while.
+    /// It has drained, and leaves what comes now to its next cycle.
+    pub fn note_rest(&mut self) {
+        self.is_resting = true;
+    }
+
+    pub fn note_poll(&mut self, now: Moment) {
+        if std::mem::take(&mut self.is_resting) {
+            self.drained_at = now;
+        }
+    }
+
+    /// Whether work has been queueing for most of the last while.
     pub fn has_been_queueing(&self, now: Moment) -> bool {
         match self.is_queueing(now) {
             true => self.queueing_lately(self.drained_at) + now.since(self.drained_at) >= LASTING,
@@ -102,7 +116,7 @@ impl Gauge {
     }
 
     fn is_queueing(&self, now: Moment) -> bool {
-        self.arrivals >= ARRIVALS_MIN && now.since(self.drained_at) >= SPELL_MAX
+        !self.is_resting && self.arrivals >= ARRIVALS_MIN && now.since(self.drained_at) >= SPELL_MAX
     }
 
     /// For the answer of one of `open` transactions, which has written so many `rows`.

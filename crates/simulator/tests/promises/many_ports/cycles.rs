@@ -38,6 +38,21 @@ fn a_cycle_has_one_entry_however_many_bookings_come() -> Script {
     ports.cluster.finish().map(drop)
 }
 
+/// Its nodes would hold new writes back, and at last refuse them, although that shortens no cycle.
+#[test]
+fn the_bookings_that_gather_for_one_cycle_are_not_taken_for_a_queue() -> Script {
+    let (mut ports, site, mut sent) = (crowded(give_three_nodes)?, SiteId(0), Vec::new());
+    for step in 0..800 {
+        let id = ports.cluster.submit(NodeId { site, member: step as u8 % 3 }, ports.booking(site, step))?;
+        sent.push(Sent { id, site, step, at: ports.cluster.now() });
+        ports.cluster.run_for(CYCLE / 40)?;
+    }
+    assert!(ports.longest_wait(&sent)? < CYCLE + millis(10), "{:?}", ports.longest_wait(&sent));
+    let strained = ports.results(&sent)?.into_iter().filter(|(_, finished)| finished.strain.is_some());
+    assert_eq!(strained.count(), 0);
+    ports.cluster.finish().map(drop)
+}
+
 #[test]
 fn replans_go_on_and_hold_up_no_booking() -> Script {
     let mut ports = crowded(|_| ())?;
