@@ -162,7 +162,6 @@ impl Contacts {
             (contact.echo, contact.answered_at) = (echo, now);
             let round_trip = now.since(echo).saturating_sub(held);
             contact.round_trip = Some(round_trip);
-            contact.rhythm.note_proof(round_trip + reply.doubt);
             contact.clock_offset.note(now, round_trip, time.wall(now), ping.wall);
             contact.time_lead.note(time.at(echo), planned.min(round_trip) / 2, ping.time - held);
         }

@@ -35,8 +35,12 @@ impl Contacts {
         let (woke_at, contact) = (self.woke_at, self.contact(site));
         // One late answer shows nothing. Nor does any that lay here while this node was not running.
         let last = contact.round_trip.filter(|_| sent > contact.echo && sent > woke_at).unwrap_or_default();
-        let allowance = now.since(sent).saturating_sub(held).min(last).saturating_sub(usual);
+        let round_trip = now.since(sent).saturating_sub(held);
+        let allowance = round_trip.min(last).saturating_sub(usual);
         contact.reachable_at = contact.reachable_at.max(sent - doubt + allowance);
+        if sent > contact.echo {
+            contact.rhythm.note_proof(round_trip + doubt - allowance);
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use tidemark_base::repair::is_far_slower;
 use tidemark_base::{Format, Moment, SiteId, Stage};
 use tidemark_wire::message::Ping;
 
+use super::silence::ROUND_TRIP_ALLOWED;
 use super::{Contact, Contacts, Rhythm};
 use crate::site::Frontier;
 use crate::tuning::Timeouts;
@@ -121,6 +122,8 @@ impl Rhythm {
         // The echoed ping is up to two periods, a round trip and a beat old. A new leader then needs a beat and three trips.
         let for_lease = (timeouts.assurance().saturating_sub(self.planned_round_trip * 5 / 2 + 2 * heartbeat) / 2)
             .max(2 * heartbeat);
+        // A proof lasts longer by as much as the line is slower than usual.
+        let round_trip = round_trip.min(self.planned_round_trip.max(ROUND_TRIP_ALLOWED));
         let for_proof = silence.saturating_sub(self.proof_age.max(round_trip + heartbeat) + heartbeat / 2);
         let period = for_lease.min(silence / 2 - heartbeat / 10);
         if self.needs_proof { period.min(for_proof).max(heartbeat / 2) } else { period }

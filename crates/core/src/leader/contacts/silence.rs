@@ -14,7 +14,7 @@ use tidemark_base::{Moment, SiteId};
 use super::{Contact, Contacts, Heard};
 
 /// A round trip of up to this, or up to the plan's, is within [`crate::tuning::Timeouts::silence`] as it is.
-const ROUND_TRIP_ALLOWED: Duration = Duration::from_millis(150);
+pub(super) const ROUND_TRIP_ALLOWED: Duration = Duration::from_millis(150);
 /// When the pings stop altogether, the next may show that they are only late. A refusal waits for that until the last one left so much
 /// longer ago than a silence.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(215);

@@ -122,6 +122,20 @@ fn ports_with_short_links_step_at_different_instants_and_their_copies_are_no_old
     ports.cluster.finish().map(drop)
 }
 
+#[test]
+fn a_long_link_that_is_steadily_a_little_slow_needs_no_more_calls_for_that() -> Script {
+    let mut ports = Ports::quiet_among_many(|mix| set_round_trip(mix, (0, 4), 300))?;
+    ports.cluster.inject(Fault::SlowSite(SiteId(4), millis(90)))?;
+    ports.cluster.run_for(millis(10_000))?;
+    let counts = ports.count("pings");
+    ports.cluster.run_for(millis(10_000))?;
+    let calls = counts.borrow()[&(SiteId(4), SiteId(0))];
+    assert!(calls < 200, "{calls} in ten seconds");
+    let sent = ports.send_seldom(60)?;
+    assert!(ports.longest_wait(&sent)? < LOCAL, "{:?}", ports.longest_wait(&sent));
+    ports.cluster.finish().map(drop)
+}
+
 fn set_round_trip(mix: &mut Mix, (one, other): (usize, usize), ms: u64) {
     let round_trips = &mut Arc::make_mut(&mut mix.plan).round_trips;
     (round_trips[one][other], round_trips[other][one]) = (millis(ms), millis(ms));
