@@ -26,3 +26,4 @@ that it needs. The core is unchanged. The holder's snapshot stays after the posi
 And the home must be the keeper: it is, wherever the tool that made the tables took a lock.
 
 With this, n8n imports and runs a workflow at a port 100 ms away. `sessions/distant_locks.rs` has the exclusion, the refusals, a killed leader and a cut.
+Five clients at two sites also added `max(n) + 1` under one lock, three of them in two transactions, through pauses, two cuts of 18 s and a kill. All 508 numbers differed.

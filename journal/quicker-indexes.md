@@ -11,3 +11,18 @@ These are single runs on a crowded machine. What is left is mostly the write of 
 
 At 200,000 bookings, with tests running on the same four cores and before these changes, 33 of 77 cases took over 3 times PostgreSQL's time, and 9 over 10. No answer differed. The others of those nine were bulk writes, a
 large `OFFSET` and a month's sum by an index, and have not been worked on.
+
+## What is left, at 500,000 bookings
+
+On a plain build and four shared cores, 22 cases took over 3 times PostgreSQL's time at either size. Seven took over 10, and two were refused at the larger size, as too large for one transaction.
+No answer differed. The aim was none over 10 and ten over 3, so it is missed.
+
+| case | ratio | what the profile shows |
+| --- | --- | --- |
+| A queue's head, just after a bulk `DELETE` | 5,000 | The first scan passes 100,000 deletions in 120 ms, and the next takes 0.2. No gap is noted while the large update is still being installed, which is the likely reason that the case sees only slow ones. |
+| A month's sum by an index | 37 | Three runs after a load take 255, 57 and 7 ms. The case stops after 0.3 s, so it times the first. |
+| `CREATE UNIQUE INDEX`, bulk `DELETE`, pgbench's rows | 22, 18, 12 | Each written key is first looked up in RocksDB, for 15 to 30% of the time. The rest is spread over the write set, packing and the log. |
+| `ADD FOREIGN KEY` | 14 | One `get` of the parent for each row. `NOT IN` on a sorted list takes 40 ms in place of 250, but must hold a parent of any size, so it was not used. |
+| `(a, b) IN (SELECT ...)` | 10 | It sought by the first field, through an index, and read 11,000 rows for 500. It now seeks by the primary key if that is among the fields. |
+
+Only the last was changed. Taking out the look-ups would leave the bulk writes at 8 to 18 times, so those need rows that are written as sorted files.

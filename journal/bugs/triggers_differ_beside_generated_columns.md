@@ -1,6 +1,6 @@
 # Triggers differed from PostgreSQL beside generated columns, MERGE and domains
 
-**How it showed.** Each feature had a random test of its own. A longer run of one found the first case, and a test with all features on one table found the others within its first 400 statements.
+**How it showed.** Each feature had a random test of its own. A longer run of one found the first case, and a test with all features on one table found the others within its first few hundred statements.
 
 | case | cause |
 | --- | --- |
