@@ -43,6 +43,9 @@ Each node flushes every 30 s, at a moment of its own. So a run of seconds catche
 | **Records are compacted after 16 flushes, and not 4.** Each flush has pages of every feed, so each compaction rewrote them all. | Five nodes of 48 MiB each, side by side for a minute: compacting records took 169 ms for 673, and their files came to 32 MB for 64. That is 0.6% of that cluster's CPU, where a row has five copies. That build also had the earlier retention below, which touches only rows. |
 | **Views share the choice of lanes and the list of inboxes.** Every entry copied both at every member. | Making, changing and dropping views fell from 1.21 to 0.95% of the profile, on 16 ports side by side, overloaded and without LTO. |
 
+**On dense the two together show no gain beyond the spread.** In turn on the quiet machine, a build without them took 652 µs, and 688 when the host withheld 16 core-seconds. With them it was 646 and 624, and a booking's p99 7.7 and 7.4 ms against 8.1. RocksDB's threads had 41 to 43 µs against 35.
+Those two builds differed in other work too.
+
 The price of the first is that a reader of a feed may have to look in up to 16 small files, and that trimmed pages leave a quiet store's disk later. Neither was measured. Large files still start a compaction by their size.
 
 ## Tried, and not kept
