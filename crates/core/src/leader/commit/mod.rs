@@ -19,6 +19,7 @@ mod long;
 mod lost_deletions;
 mod needs;
 pub(super) mod pacing;
+mod pass_limit;
 mod prefetch;
 mod refusals;
 mod row_queues;

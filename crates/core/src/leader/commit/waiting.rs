@@ -43,7 +43,7 @@ pub(in crate::leader) enum Blocker {
     /// The same, so that it can write a row which the lease protects.
     LeasedRow(LockerId),
     /// Room in an open window, or else the next step of the late clock.
-    Pass,
+    Pass(Room),
     /// A thread, memory, or the site to itself, for a long run.
     Capacity,
     /// The end of a long transaction's hold on a key that it would write.
@@ -56,6 +56,14 @@ pub(in crate::leader) enum Blocker {
     Adoption,
     /// The lift of this site's fence on the catalog, which starts after this tick.
     CatalogFence(SiteId, Tick),
+}
+
+/// What a window lacks for one more block. Hundreds may be waiting, so the end of a pass must wake only those that it helps.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::leader) enum Room {
+    Time,
+    AtRow(Bytes),
+    AtNode(u8),
 }
 
 impl Blocker {
@@ -98,7 +106,16 @@ impl Waiting {
     }
 
     pub fn wake_first(&mut self, blocker: Blocker) {
-        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX), 1);
+        self.wake_some(blocker, 1);
+    }
+
+    pub fn wake_some(&mut self, blocker: Blocker, most: usize) {
+        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX), most);
+    }
+
+    pub fn wake_for_passes(&mut self) {
+        let (first, last) = (Blocker::Pass(Room::Time), Blocker::Pass(Room::AtNode(u8::MAX)));
+        self.wake_range((first, TransactionId(0))..=(last, TransactionId::MAX), usize::MAX);
     }
 
     pub fn wake_clock(&mut self, tick: Tick) {

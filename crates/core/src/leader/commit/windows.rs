@@ -10,7 +10,7 @@
 //! - If its first statements need no window, it gets the pass *ahead* of the marks, and runs those while the marks are on their way.
 //!   It then waits at its own node. The site's plain writers are kept off its rows only once the window is open.
 //!
-//! Only a few have passes at once, for each row and at each node, and none gets one that would not end in time. The rest
+//! Only a few have passes at once, for each row and [at each node](super::pass_limit), and none gets one that would not end in time. The rest
 //! have read nothing, so a window that closes wastes no work. If they keep finding no room, they are refused.
 //!
 //! This only delays and refuses. The replay at COMMIT and the three rules decide as for any other block.
@@ -23,8 +23,9 @@ use bytes::Bytes;
 use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::promises::Sites;
 
+use super::pass_limit::PassLimit;
 use super::transaction::{Transaction, WindowWanted};
-use super::waiting::{Blocker, Waiting};
+use super::waiting::{Blocker, Room, Waiting};
 use crate::LockerId;
 use crate::context::Context;
 
@@ -32,8 +33,6 @@ use crate::context::Context;
 const PASSES_FOR_ROW_MAX: usize = 4;
 /// This many more may be retries, which thus go ahead of those that wait.
 const PASSES_FOR_RETRIES: usize = 2;
-/// A node's blocks share its threads. With more, each would only take longer, and all would miss the window together.
-const PASSES_AT_NODE_MAX: usize = 32;
 /// A block that takes longer has queued for the rest of the time, unless all clients are slow.
 const QUEUED_FROM: Duration = Duration::from_millis(30);
 /// A block goes ahead of its marks by this many times what its first statements should take. It is cheaper to be early.
@@ -52,6 +51,7 @@ pub(in crate::leader) struct Windows {
     /// None of these is empty.
     rows: BTreeMap<Bytes, Crowd>,
     nodes: BTreeMap<u8, Crowd>,
+    limit: PassLimit,
     /// From a pass to its COMMIT, and from a deferred row's grant to the same.
     block_time: Estimate,
     row_time: Estimate,
@@ -120,7 +120,19 @@ impl Windows {
     pub fn new(context: Arc<Context>) -> Self {
         let (block_time, row_time) = (Estimate(Duration::from_millis(10)), Estimate(Duration::from_millis(4)));
         let (passes, stragglers, rows, nodes, quickest, starts, ahead) = Default::default();
-        Self { context, passes, stragglers, rows, nodes, block_time, row_time, quickest, starts, ahead }
+        Self {
+            context,
+            passes,
+            stragglers,
+            rows,
+            nodes,
+            limit: PassLimit::new(),
+            block_time,
+            row_time,
+            quickest,
+            starts,
+            ahead,
+        }
     }
 
     /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`]. After a change of the plan it
@@ -157,6 +169,10 @@ impl Windows {
 
     /// Wakes the requests whose time has come, and returns the blocks whose marks have.
     pub fn open(&mut self, now: Moment, has_mark: impl Fn(SiteId) -> bool, waiting: &mut Waiting) -> Vec<Opened> {
+        // One that was woken for a free place may have met another obstacle.
+        for (&member, crowd) in &self.nodes {
+            waiting.wake_some(Blocker::Pass(Room::AtNode(member)), self.limit.room(crowd.inside));
+        }
         let due = self.starts.extract_if(.., |_, start| *start <= now);
         due.for_each(|(partner, _)| waiting.wake(Blocker::Mark(partner)));
         let opened = self.ahead.extract_if(.., |(_, partners, _)| partners.iter().all(|&site| has_mark(site)));
@@ -197,7 +213,7 @@ impl Windows {
     }
 
     /// What a request must still wait for, whose window is open or about to be.
-    pub fn blocker(&self, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
+    pub fn blocker(&mut self, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
         let (window, clock) = (it.window.as_mut()?, opening.clock);
         let rivals = self.crowds_for(&window.rows).map(|crowd| crowd.inside).max().unwrap_or(0);
         let (has_waited, alone) = (it.began <= clock, self.time_alone(window, opening));
@@ -207,12 +223,22 @@ impl Windows {
         let has_row = rivals < PASSES_FOR_ROW_MAX + if window.is_retry { PASSES_FOR_RETRIES } else { 0 };
         let fits = has_row && (has_all_of_it || ends_in <= opening.closes_in);
         window.is_gauge &= rivals == 0;
-        if fits && self.nodes[&it.origin.member].inside < PASSES_AT_NODE_MAX {
+        let lacking = if !fits {
+            window
+                .rows
+                .iter()
+                .find(|&key| self.rows[key].inside == rivals && rivals > 0)
+                .cloned()
+                .map_or(Room::Time, Room::AtRow)
+        } else if self.limit.room(self.nodes[&it.origin.member].inside) == 0 {
+            self.limit.note_kept_out();
+            Room::AtNode(it.origin.member)
+        } else {
             window.is_gauge &= has_waited && window.held_back_at != Some(clock);
             return None;
-        }
+        };
         window.held_back_at = Some(clock);
-        Some(Blocker::Pass)
+        Some(Blocker::Pass(lacking))
     }
 
     /// Whether any block has a pass for one of `rows`.
@@ -266,6 +292,9 @@ impl Windows {
 
     /// The COMMIT of `locker` has come. Returns its stop and the time that it has queued for, if it shows how long a phase must be.
     pub fn note_commit(&mut self, now: Moment, locker: LockerId) -> Option<(Tick, Duration)> {
+        if self.has_pass(locker) {
+            self.limit.note_end_in_time();
+        }
         match self.passes.get(&locker).map(|pass| pass.stage) {
             Some(Stage::Whole(since)) => self.block_time.note(now.since(since)),
             Some(Stage::AtRows(since)) => self.row_time.note(now.since(since)),
@@ -284,12 +313,14 @@ impl Windows {
         if let Some(pass) = self.passes.remove(&locker).or_else(|| self.stragglers.remove(&locker)) {
             self.count(pass.member, &pass.rows, |crowd| crowd.inside -= 1);
             self.ahead.retain(|(other, ..)| *other != locker);
-            waiting.wake(Blocker::Pass);
+            pass.rows.into_iter().for_each(|key| waiting.wake(Blocker::Pass(Room::AtRow(key))));
+            waiting.wake_first(Blocker::Pass(Room::AtNode(pass.member)));
         }
     }
 
     /// The clock has moved. Returns how many blocks have missed their window.
     pub fn close(&mut self, now: Moment, waiting: &mut Waiting) -> u64 {
+        self.limit.close(self.passes.len() - self.ahead.len());
         for pass in std::mem::take(&mut self.stragglers).into_values() {
             self.count(pass.member, &[], |crowd| crowd.inside -= 1);
         }
@@ -309,7 +340,7 @@ impl Windows {
         self.quickest = (self.quickest + self.quickest / 8 + Duration::from_millis(1)).min(self.block_time.0);
         self.starts.clear();
         self.ahead.clear();
-        waiting.wake(Blocker::Pass);
+        waiting.wake_for_passes();
         self.stragglers.len() as u64
     }
 

@@ -77,7 +77,7 @@ impl Scheduler {
             Blocker::Lift(site, _) | Blocker::LateLift(site) => (Wait::Fence, vec![site]),
             Blocker::Ping | Blocker::Grants(_) => (Wait::Grant, transaction.peers.to_vec()),
             Blocker::Row(_) | Blocker::RowQueue(_) | Blocker::Lease(_) | Blocker::LeasedRow(_) => here(Wait::Row),
-            Blocker::Pass => here(Wait::Row),
+            Blocker::Pass(_) => here(Wait::Row),
             Blocker::Capacity => here(Wait::LongWriteQueue),
             Blocker::HeldKeys => here(Wait::BehindLongWrite),
             Blocker::Staging(_) => here(Wait::Staging),

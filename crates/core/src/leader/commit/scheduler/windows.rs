@@ -86,7 +86,7 @@ impl Scheduler {
     }
 
     /// What one must wait for whose run could commit.
-    pub(super) fn window_blocker(&self, env: &Environment, it: &mut Transaction) -> Option<Blocker> {
+    pub(super) fn window_blocker(&mut self, env: &Environment, it: &mut Transaction) -> Option<Blocker> {
         let opening = self.opening(env, it)?;
         self.windows.blocker(it, opening)
     }
