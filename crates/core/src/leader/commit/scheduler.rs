@@ -175,8 +175,11 @@ impl Scheduler {
             return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false, haste: None });
         }
         env.clocks.late.iter_mut().for_each(|late| late.note_activity());
+        // A hot row is idle until such a request has run.
+        let is_urgent =
+            matches!(request.queueing, Some(Queueing::Join(it, _) | Queueing::Leave(it)) if self.windows.has_rival(it));
         let is_prefetched = env.view.store.is_waiting_for_disk()
-            || request.has_claims.is_none() && (env.is_thread_busy || self.admission.is_busy(open))
+            || request.has_claims.is_none() && !is_urgent && (env.is_thread_busy || self.admission.is_busy(open))
             || self.context.tuning.limits.always_prefetches;
         let (clock, is_under_way) = (env.pending.frontier.present().tick, request.is_under_way);
         let mut transaction = Transaction::new((env.now, clock), origin, forwarded, is_prefetched);
@@ -199,6 +202,9 @@ impl Scheduler {
         self.strain.note_arrival();
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
+        if is_urgent {
+            self.transactions.move_to_front(id);
+        }
         program.into_iter().for_each(|program| self.prefetch.push(id, program));
     }
 

@@ -77,6 +77,13 @@ impl Transactions {
         id
     }
 
+    /// For the one that has just been added.
+    pub fn move_to_front(&mut self, id: TransactionId) {
+        if self.queued.pop_back_if(|last| *last == id).is_some() {
+            self.queued.push_front(id);
+        }
+    }
+
     pub fn note_prefetched(&mut self, id: TransactionId, ahead: Box<RunAhead>) {
         let Some(transaction) = self.open.get_mut(&id) else { return };
         transaction.enter(State::Queued);
