@@ -359,6 +359,9 @@ impl Host for Connection {
     }
 
     async fn submit(&mut self, request: Request) -> Submission {
+        if let Some(Ok(places)) = self.places.as_mut().filter(|_| request.window.is_some()) {
+            places.give_back();
+        }
         let Submitted { ticket, mut outcome } = self.front.backend.submit(request);
         self.registration.signals.set_ticket(Some(ticket));
         let (outcome, was_cancelled) = tokio::select! {

@@ -1,6 +1,6 @@
 //! Keeps new blocks and writes waiting, before they have cost anything, while the work that has begun is queueing.
 //!
-//! A transaction that is let in has a *place* until it ends, and is never held up here again. Usually there is no limit to the places.
+//! A transaction that is let in has a *place* until it ends or asks for a window, and is never held up here again. Usually there is no limit to the places.
 //! Once there have been signs of a queue for a while, the limit shrinks until they stop, and then grows. So the excess waits where it has
 //! read nothing and holds nothing, and blocks, marks and other sites' updates stay quick.
 //!
@@ -110,6 +110,13 @@ impl Doors {
                 door.note(Stage::Leader, has_queued);
             }
         }
+    }
+}
+
+impl Places {
+    /// For a block that waits for its window. It is no work meanwhile, and the leader limits those that it lets go on.
+    pub fn give_back(&mut self) {
+        self._held = [None, None];
     }
 }
 

@@ -17,7 +17,6 @@ use tidemark_wire::client::Strain;
 use super::environment::Environment;
 use super::transaction::Transaction;
 use crate::context::Context;
-use crate::leader::time::lanes::phases::Phases;
 
 /// Work is queueing if the leader has had some for this long, and this many transactions have come meanwhile.
 const SPELL_MAX: Duration = Duration::from_millis(20);
@@ -32,9 +31,6 @@ const FLOOD_ROWS: usize = 4000;
 const CROWD: usize = 96;
 /// Longer rounds get more done, so a wait may take up this much of the time after which it would be refused anyway.
 const WAIT_SHARE: f32 = 0.6;
-/// Blocks are different: those that miss their windows waste work. A window comes within three phases, but a limit that low
-/// costs a fifth of the bookings.
-const WINDOW_PHASES: u32 = 5;
 /// They add up to this much to every round trip, which is no excuse.
 const BUSY_LEADERS_DELAY: Duration = Duration::from_millis(80);
 
@@ -48,22 +44,18 @@ pub(in crate::leader) struct Gauge {
     queueing: (Duration, Moment),
     /// Halved twice a second.
     wide_rows: (usize, Moment),
-    /// How long a transaction may wait for other sites over sound links, and how long a request for a window.
+    /// How long a transaction may wait for other sites over sound links.
     wait: Duration,
-    window_wait: Duration,
     /// What the slowest link adds to that, and when to look again.
     link_excess: (Duration, Moment),
 }
 
 impl Gauge {
     pub fn new(context: &Context) -> Self {
-        Self::with_waits(
-            context.tuning.timeouts.wait_max.mul_f32(WAIT_SHARE),
-            Phases::new(context).length() * WINDOW_PHASES,
-        )
+        Self::with_wait(context.tuning.timeouts.wait_max.mul_f32(WAIT_SHARE))
     }
 
-    fn with_waits(wait: Duration, window_wait: Duration) -> Self {
+    fn with_wait(wait: Duration) -> Self {
         Self {
             drained_at: Moment(0),
             arrivals: 0,
@@ -71,7 +63,6 @@ impl Gauge {
             queueing: (Duration::ZERO, Moment(0)),
             wide_rows: (0, Moment(0)),
             wait,
-            window_wait,
             link_excess: (Duration::ZERO, Moment(0)),
         }
     }
@@ -138,10 +129,11 @@ impl Gauge {
         *count
     }
 
-    /// A wait in a row's line does not count, since that has limits of its own, and must not hurt other rows.
+    /// A wait in a row's line or for a window does not count. Those have limits of their own, and a hot row or a late partner must not
+    /// hold back the blocks that have nothing to do with it.
     fn has_waited_too_long(&mut self, env: &Environment, it: &Transaction) -> bool {
-        let allowed = if it.window.is_some() { self.window_wait } else { self.wait };
-        let Some(overdue) = env.now.since(it.arrived).checked_sub(allowed) else { return false };
+        let overdue = env.now.since(it.arrived).checked_sub(self.wait).filter(|_| it.window.is_none());
+        let Some(overdue) = overdue else { return false };
         if env.now >= self.link_excess.1 {
             self.link_excess = (env.contacts.worst_link_delay(env.now), env.now + Duration::from_millis(100));
         }
@@ -155,7 +147,7 @@ mod tests {
 
     /// Whether its writers have been told at any time, if `arrivals` keep it busy for `busy` ms in each 200.
     fn tells_writers(arrivals: u32, busy: u64) -> bool {
-        let mut gauge = Gauge::with_waits(Duration::MAX, Duration::MAX);
+        let mut gauge = Gauge::with_wait(Duration::MAX);
         (0..20).map(|round| Moment(round * 200_000)).any(|start| {
             gauge.note_drained(start);
             (0..arrivals).for_each(|_| gauge.note_arrival());
