@@ -2,7 +2,10 @@
 //!
 //! A site reads the partners on one side of it in even phases, and the others in odd ones. So one at an end has all its work in every
 //! other phase. And a partner can be read only from a link after the phase begins, so a site whose far partners are all on one side
-//! stands idle for most of those phases, and is then short of time. See `journal/windows.md`.
+//! stands idle for most of those phases, and is then short of time.
+//!
+//! But writers that meet each other's fences run in the order of the stops, a link apart, and plain readers wait for that chain. So the
+//! placement's order, which follows the map, is only turned as a ring. See `journal/the-order-of-the-stops.md`.
 
 use std::time::Duration;
 
@@ -10,8 +13,6 @@ use tidemark_base::{Placement, SiteId};
 
 /// Of a phase, beyond the longest link: roughly what is left for blocks that read across that link.
 const SPARE: Duration = Duration::from_millis(20);
-/// The search looks at this many links at most, which takes a few milliseconds.
-const STEPS_MAX: usize = 2_000_000;
 
 /// A site's load, and its partners with the microseconds in which each can be read, the shortest first.
 struct Reader {
@@ -19,16 +20,14 @@ struct Reader {
     windows: Vec<(u64, usize)>,
 }
 
-/// Both are by the sites' indexes. If all loads are the same, the placement's order is kept, which follows the map.
+/// Both are by the sites' indexes. If all loads are the same, the placement's order is kept.
 pub fn order_stops(placement: &Placement, round_trips: &[Vec<Duration>], loads: &[i64]) -> Vec<SiteId> {
     if loads.iter().all(|&load| load == loads[0]) {
         return Vec::new();
     }
-    let mut by_load = Vec::from_iter(0..loads.len());
-    by_load.sort_by_key(|&index| loads[index]);
-    let (rising, falling) = (by_load.iter().step_by(2), by_load.iter().skip(1).step_by(2).rev());
-    let mut order = Vec::from_iter(rising.chain(falling).copied());
-    improve(&mut order, &readers(placement, round_trips, loads));
+    let (count, readers) = (loads.len(), readers(placement, round_trips, loads));
+    let rings = (0..count).map(|first| Vec::from_iter((first..count).chain(0..first)));
+    let order = rings.min_by_key(|order| cost(order, &readers)).unwrap_or_default();
     order.into_iter().map(|index| placement.site_at(index)).collect()
 }
 
@@ -44,26 +43,6 @@ fn readers(placement: &Placement, round_trips: &[Vec<Duration>], loads: &[i64]) 
         Reader { load: loads[index].unsigned_abs(), windows }
     };
     (0..loads.len()).map(reader).collect()
-}
-
-/// Swaps two sites for as long as that lowers the cost.
-fn improve(order: &mut [usize], readers: &[Reader]) {
-    let (count, links) = (order.len(), readers.iter().map(|it| it.windows.len() + 1).sum::<usize>());
-    let pairs = Vec::from_iter((1..count).flat_map(|gap| (gap..count).map(move |last| (last - gap, last))));
-    let (mut least, mut in_vain) = (cost(order, readers), 0);
-    for &(one, other) in pairs.iter().cycle().take(STEPS_MAX / links) {
-        order.swap(one, other);
-        match cost(order, readers) {
-            lower if lower < least => (least, in_vain) = (lower, 0),
-            _ => {
-                order.swap(one, other);
-                in_vain += 1;
-            }
-        }
-        if in_vain == pairs.len() {
-            break;
-        }
-    }
 }
 
 /// Sums, over both sides of every site, a power of the most work that must be done in any last part of a phase, for its length.
@@ -97,6 +76,13 @@ mod tests {
         let place = |name| stops.iter().position(|it| it == name).unwrap();
         let sides = ["KRPUS", "CNSZX", "SGSIN", "LKCMB"].map(|near| place(near) < place("CNSHA"));
         assert!((5..9).contains(&place("CNSHA")) && sides.contains(&true) && sides.contains(&false), "{stops:?}");
+    }
+
+    #[test]
+    fn neighbours_in_the_order_of_the_sites_stay_neighbours() {
+        let plan = plan(&Cluster::parse(include_str!("../../../workloads/freight/dense.toml")).unwrap()).plan;
+        let indexes = Vec::from_iter(plan.stops.iter().map(|&site| plan.placement.index(site)));
+        assert!(indexes.len() == 14 && indexes.windows(2).all(|two| (two[0] + 1) % 14 == two[1]), "{indexes:?}");
     }
 
     #[test]
