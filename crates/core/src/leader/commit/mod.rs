@@ -23,6 +23,7 @@ mod pass_limit;
 mod prefetch;
 mod refusals;
 mod row_queues;
+mod row_turns;
 pub(super) mod scheduler;
 mod schema_queue;
 mod showing;

@@ -190,7 +190,10 @@ impl Scheduler {
                 self.leases.resume(locker, &mut transaction)
             }
             // A locker that goes back to a queue must hold no fence while it waits there.
-            Some(Queueing::Join(locker, _)) => self.end_lease(locker, env.pending),
+            Some(Queueing::Join(locker, _)) => {
+                self.end_lease(locker, env.pending);
+                self.windows.note_rows_asked(env.now, locker);
+            }
             Some(Queueing::Leave(locker)) => {
                 self.leases.hand_over(env.now, locker, &mut transaction);
                 if is_under_way {

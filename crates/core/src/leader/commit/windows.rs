@@ -10,7 +10,7 @@
 //! - If its first statements need no window, it gets the pass *ahead* of the marks, and runs those while the marks are on their way.
 //!   It then waits at its own node. The site's plain writers are kept off its rows only once the window is open.
 //!
-//! Only a few have passes at once, for each row and [at each node](super::pass_limit), and none gets one that would not end in time. The rest
+//! Only a few have passes at once, [for each row](super::row_turns) and [at each node](super::pass_limit), and none gets one that would not end in time. The rest
 //! have read nothing, so a window that closes wastes no work. If they keep finding no room, they are refused.
 //!
 //! This only delays and refuses. The replay at COMMIT and the three rules decide as for any other block.
@@ -24,12 +24,13 @@ use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::promises::Sites;
 
 use super::pass_limit::PassLimit;
+use super::row_turns::RowTurns;
 use super::transaction::{Transaction, WindowWanted};
 use super::waiting::{Blocker, Room, Waiting};
 use crate::LockerId;
 use crate::context::Context;
 
-/// Enough for one to be ready whenever the row comes free, although some find that they need not write it.
+/// So many may be ahead of a block. That is enough for one to be ready whenever the row comes free, although some find that they need not write it.
 const PASSES_FOR_ROW_MAX: usize = 4;
 /// This many more may be retries, which thus go ahead of those that wait.
 const PASSES_FOR_RETRIES: usize = 2;
@@ -52,9 +53,9 @@ pub(in crate::leader) struct Windows {
     rows: BTreeMap<Bytes, Crowd>,
     nodes: BTreeMap<u8, Crowd>,
     limit: PassLimit,
-    /// From a pass to its COMMIT, and from a deferred row's grant to the same.
+    turns: RowTurns,
+    /// From a pass to its COMMIT.
     block_time: Estimate,
-    row_time: Estimate,
     /// The shortest `block_time` of late. That is the clients' own, since some blocks always find the threads free.
     quickest: Duration,
     /// When the requests that wait for each partner's mark should go ahead of it.
@@ -81,7 +82,7 @@ pub(in crate::leader) struct Opened {
 
 /// How a block is let in.
 pub(in crate::leader) struct Entry {
-    pub clock: Tick,
+    pub opening: Opening,
     pub has_rows: bool,
     /// The partners whose marks have yet to come.
     pub awaited: Sites,
@@ -118,21 +119,9 @@ struct Estimate(Duration);
 
 impl Windows {
     pub fn new(context: Arc<Context>) -> Self {
-        let (block_time, row_time) = (Estimate(Duration::from_millis(10)), Estimate(Duration::from_millis(4)));
+        let (limit, turns, block_time) = (PassLimit::new(), RowTurns::new(), Estimate(Duration::from_millis(10)));
         let (passes, stragglers, rows, nodes, quickest, starts, ahead) = Default::default();
-        Self {
-            context,
-            passes,
-            stragglers,
-            rows,
-            nodes,
-            limit: PassLimit::new(),
-            block_time,
-            row_time,
-            quickest,
-            starts,
-            ahead,
-        }
+        Self { context, passes, stragglers, rows, nodes, limit, turns, block_time, quickest, starts, ahead }
     }
 
     /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`]. After a change of the plan it
@@ -188,10 +177,10 @@ impl Windows {
     }
 
     /// For one that has been held back before: what it must wait for, if that is known without a run.
-    pub fn known_wait(&mut self, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
+    pub fn known_wait(&mut self, now: Moment, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
         let window = it.window.as_mut()?;
         if window.held_back_at? == opening.clock {
-            return self.blocker(it, opening);
+            return self.blocker(now, it, opening);
         }
         window.held_back_at = None;
         if !std::mem::replace(&mut window.is_left_behind, true) {
@@ -213,28 +202,26 @@ impl Windows {
     }
 
     /// What a request must still wait for, whose window is open or about to be.
-    pub fn blocker(&mut self, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
+    pub fn blocker(&mut self, now: Moment, it: &mut Transaction, opening: Opening) -> Option<Blocker> {
         let (window, clock) = (it.window.as_mut()?, opening.clock);
-        let rivals = self.crowds_for(&window.rows).map(|crowd| crowd.inside).max().unwrap_or(0);
-        let (has_waited, alone) = (it.began <= clock, self.time_alone(window, opening));
-        let ends_in = alone.max(self.row_time.0 * (rivals as u32 + 1));
-        // No other window would give it longer, so a slow client and a far partner get their chance too.
-        let has_all_of_it = rivals == 0 && has_waited && window.held_back_at != Some(clock);
-        let has_row = rivals < PASSES_FOR_ROW_MAX + if window.is_retry { PASSES_FOR_RETRIES } else { 0 };
-        let fits = has_row && (has_all_of_it || ends_in <= opening.closes_in);
-        window.is_gauge &= rivals == 0;
-        let lacking = if !fits {
-            window
-                .rows
-                .iter()
-                .find(|&key| self.rows[key].inside == rivals && rivals > 0)
-                .cloned()
-                .map_or(Room::Time, Room::AtRow)
+        let is_first_look = it.began <= clock && window.held_back_at != Some(clock);
+        let ahead_max = PASSES_FOR_ROW_MAX + if window.is_retry { PASSES_FOR_RETRIES } else { 0 };
+        let is_full = |key: &&Bytes| {
+            let prospect = self.turns.prospect(now, key, opening.opens_in);
+            prospect.is_some_and(|it| it.ahead >= ahead_max || it.ends_in > opening.closes_in)
+        };
+        let has_rivals = self.has_pass_for(&window.rows);
+        window.is_gauge &= !has_rivals;
+        // At its first look no other window would give it longer, so a slow client and a far partner get their chance too.
+        let lacking = if let Some(key) = window.rows.iter().find(is_full) {
+            Room::AtRow(key.clone())
+        } else if !has_rivals && !is_first_look && self.time_alone(window, opening) > opening.closes_in {
+            Room::Time
         } else if self.limit.room(self.nodes[&it.origin.member].inside) == 0 {
             self.limit.note_kept_out();
             Room::AtNode(it.origin.member)
         } else {
-            window.is_gauge &= has_waited && window.held_back_at != Some(clock);
+            window.is_gauge &= is_first_look;
             return None;
         };
         window.held_back_at = Some(clock);
@@ -260,11 +247,12 @@ impl Windows {
     pub fn give_pass(&mut self, now: Moment, member: u8, window: &WindowWanted, entry: Entry, waiting: &mut Waiting) {
         self.end_pass(window.locker, waiting);
         self.count(member, &window.rows, |crowd| crowd.inside += 1);
+        self.turns.add(window.locker, &window.rows, now + entry.opening.opens_in);
         let pass = Pass {
             member,
             rows: window.rows.clone(),
             stage: if entry.has_rows { Stage::Whole(now) } else { Stage::Approaching },
-            gauge: (window.is_gauge && entry.has_rows).then_some(entry.clock),
+            gauge: (window.is_gauge && entry.has_rows).then_some(entry.opening.clock),
         };
         if !entry.awaited.is_empty() {
             self.ahead.push((window.locker, entry.awaited, self.block_time.0.mul_f32(window.prelude)));
@@ -280,12 +268,18 @@ impl Windows {
         !self.passes.is_empty()
     }
 
+    /// `locker` has come to the statement that shows its rows.
+    pub fn note_rows_asked(&mut self, now: Moment, locker: LockerId) {
+        self.passes.get(&locker).inspect(|pass| self.turns.note_asked(now, locker, &pass.rows));
+    }
+
     /// If `locker` has a pass: until when it may keep the rows that it is given `now`. Its client has not asked for them, so
     /// others must not wait long for one that pauses.
     pub fn note_rows_given(&mut self, now: Moment, locker: LockerId) -> Option<Moment> {
         let pass = self.passes.get_mut(&locker)?;
         if matches!(pass.stage, Stage::Approaching) {
             pass.stage = Stage::AtRows(now);
+            self.turns.note_given(now, locker, &pass.rows);
         }
         Some(now + self.context.tuning.leases.pass_lease_max)
     }
@@ -297,7 +291,7 @@ impl Windows {
         }
         match self.passes.get(&locker).map(|pass| pass.stage) {
             Some(Stage::Whole(since)) => self.block_time.note(now.since(since)),
-            Some(Stage::AtRows(since)) => self.row_time.note(now.since(since)),
+            Some(Stage::AtRows(since)) => self.turns.note_turn(now.since(since)),
             _ => {}
         }
         match *self.passes.get(&locker).or_else(|| self.stragglers.get(&locker))? {
@@ -312,6 +306,7 @@ impl Windows {
     pub fn end_pass(&mut self, locker: LockerId, waiting: &mut Waiting) {
         if let Some(pass) = self.passes.remove(&locker).or_else(|| self.stragglers.remove(&locker)) {
             self.count(pass.member, &pass.rows, |crowd| crowd.inside -= 1);
+            self.turns.remove(locker, &pass.rows);
             self.ahead.retain(|(other, ..)| *other != locker);
             pass.rows.into_iter().for_each(|key| waiting.wake(Blocker::Pass(Room::AtRow(key))));
             waiting.wake_first(Blocker::Pass(Room::AtNode(pass.member)));
@@ -338,6 +333,7 @@ impl Windows {
             self.stragglers.insert(locker, pass);
         }
         self.quickest = (self.quickest + self.quickest / 8 + Duration::from_millis(1)).min(self.block_time.0);
+        self.turns.close(self.block_time.0);
         self.starts.clear();
         self.ahead.clear();
         waiting.wake_for_passes();

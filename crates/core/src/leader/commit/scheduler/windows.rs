@@ -30,7 +30,7 @@ impl Scheduler {
         if is_left_again {
             self.sampler.note_stretch_needed((env.pending.frontier.choice.stretch() + 1).min(STRETCH_MAX).into());
         }
-        self.windows.known_wait(it, opening).map(Decision::Wait)
+        self.windows.known_wait(env.now, it, opening).map(Decision::Wait)
     }
 
     /// Whether it asks for rows for a block whose window has closed. That has mostly lost, and learns so without standing in line.
@@ -88,7 +88,7 @@ impl Scheduler {
     /// What one must wait for whose run could commit.
     pub(super) fn window_blocker(&mut self, env: &Environment, it: &mut Transaction) -> Option<Blocker> {
         let opening = self.opening(env, it)?;
-        self.windows.blocker(it, opening)
+        self.windows.blocker(env.now, it, opening)
     }
 
     /// With one lane there are no windows, and the block only learns the position.
@@ -105,13 +105,7 @@ impl Scheduler {
         if !has_rows {
             self.row_queues.leave(locker, waiting);
         }
-        self.windows.give_pass(
-            env.now,
-            it.origin.member,
-            window,
-            Entry { clock: opening.clock, has_rows, awaited },
-            waiting,
-        );
+        self.windows.give_pass(env.now, it.origin.member, window, Entry { opening, has_rows, awaited }, waiting);
         Some(Box::new(RowGrant { deferred: if has_rows { Vec::new() } else { rows.clone() }, is_ahead }))
     }
 
