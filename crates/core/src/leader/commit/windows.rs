@@ -58,6 +58,8 @@ pub(in crate::leader) struct Windows {
     block_time: Estimate,
     /// The shortest `block_time` of late. That is the clients' own, since some blocks always find the threads free.
     quickest: Duration,
+    /// Blocks at earlier stops have met a change of the timetable.
+    gauges_from: Tick,
     /// When the requests that wait for each partner's mark should go ahead of it.
     starts: BTreeMap<SiteId, Moment>,
     /// The blocks that have done so, each with the partners that it has not heard from, and the time that it can use meanwhile.
@@ -120,8 +122,21 @@ struct Estimate(Duration);
 impl Windows {
     pub fn new(context: Arc<Context>) -> Self {
         let (limit, turns, block_time) = (PassLimit::new(), RowTurns::new(), Estimate(Duration::from_millis(10)));
-        let (passes, stragglers, rows, nodes, quickest, starts, ahead) = Default::default();
-        Self { context, passes, stragglers, rows, nodes, limit, turns, block_time, quickest, starts, ahead }
+        let (passes, stragglers, rows, nodes, quickest, gauges_from, starts, ahead) = Default::default();
+        Self {
+            context,
+            passes,
+            stragglers,
+            rows,
+            nodes,
+            limit,
+            turns,
+            block_time,
+            quickest,
+            gauges_from,
+            starts,
+            ahead,
+        }
     }
 
     /// Counts a transaction among those that wait, if it asks for a window, until [`Self::forget`]. After a change of the plan it
@@ -150,6 +165,10 @@ impl Windows {
             *start = (now + (due_in - lead)).min(*start);
         }
         !lead.is_zero() && due_in <= lead
+    }
+
+    pub fn distrust_stops_before(&mut self, tick: Tick) {
+        self.gauges_from = tick;
     }
 
     pub fn wake_at(&self) -> Moment {
@@ -295,7 +314,7 @@ impl Windows {
             _ => {}
         }
         match *self.passes.get(&locker).or_else(|| self.stragglers.get(&locker))? {
-            Pass { gauge: Some(stop), stage: Stage::Whole(since), .. } => {
+            Pass { gauge: Some(stop), stage: Stage::Whole(since), .. } if stop >= self.gauges_from => {
                 self.quickest = self.quickest.min(now.since(since));
                 Some((stop, now.since(since).saturating_sub(QUEUED_FROM.max(self.quickest * 3 / 2))))
             }

@@ -40,14 +40,17 @@ impl LateLane {
         Self { fences, terms, turns, phases, timetable: None, context }
     }
 
-    pub fn follow_timetable(&mut self, frontier: &Frontier) {
+    /// Says whether the stops have moved.
+    pub fn follow_timetable(&mut self, frontier: &Frontier) -> bool {
         let (format, stretch) = (frontier.changes.course.format, frontier.choice.stretch());
-        if self.timetable.replace((format, stretch)) != Some((format, stretch)) {
+        let before = self.timetable.replace((format, stretch));
+        if before != Some((format, stretch)) {
             let places = late_places(&self.context, format);
             self.phases = self.phases.with_places(&self.context, &places).stretched(&self.context, stretch);
             self.fences.phases = self.phases;
             self.turns.move_stops(self.phases, places);
         }
+        before.is_some_and(|before| before != (format, stretch))
     }
 
     /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.

@@ -99,7 +99,9 @@ impl Scheduler {
     /// Brings the lanes in line with the choice that the sites have made.
     pub(super) fn follow_choice(&mut self, env: &mut Environment) {
         let wants_late_lane = self.late.terms.wants_late_lane(&env.pending.frontier);
-        self.late.follow_timetable(&env.pending.frontier);
+        if self.late.follow_timetable(&env.pending.frontier) {
+            self.follow_moved_stops(env);
+        }
         env.clocks.late.iter_mut().for_each(|late| late.phases = self.late.phases);
         env.clocks.watch(env.now, env.time, wants_late_lane, env.pending, env.contacts);
         self.early.fences.prefers_standing = env.clocks.alternating.is_some();

@@ -47,6 +47,20 @@ impl Scheduler {
         }
     }
 
+    /// Partners no longer stop where the turns are that have been given, so their marks would come late. Requests for windows have
+    /// read nothing, and take new turns. No block that is caught in the change says how long a phase must be.
+    pub(super) fn follow_moved_stops(&mut self, env: &Environment) {
+        let clock = env.pending.frontier.clock(Lane::Late);
+        self.windows.distrust_stops_before(env.time + 2 * self.late.phases.length());
+        let moved = self.transactions.iter().filter(|(_, it)| it.window.is_some() && it.turn > Some(clock));
+        for id in Vec::from_iter(moved.map(|(id, _)| id)) {
+            let it = self.transactions.get_mut(id).expect("it was just listed");
+            let stop = it.turn.expect("it has a turn");
+            self.late.turns.leave(&mut it.turn);
+            self.transactions.waiting.wake_one(id, Blocker::LateClock(stop));
+        }
+    }
+
     /// Says whether a request that stands at its turn, and lacks only marks, has just been excused from waiting for those.
     pub(super) fn gives_head_start(&mut self, env: &Environment, it: &mut Transaction) -> bool {
         let (frontier, at) = (&env.pending.frontier, env.pending.frontier.next_position(Lane::Late));

@@ -5,7 +5,7 @@
 
 use tidemark_wire::traffic::{STRETCH_MAX, StretchesNeeded};
 
-/// One block in this many may need more than it gets.
+/// One block in this many may need more than it gets. Phases shorten only for half as many, or a need near that share would swing them.
 const BLOCKS_PER_MISS: u64 = 25;
 /// Fewer say nothing yet, so they are kept for the next look, unless no more come.
 const BLOCKS_MIN: u64 = 100;
@@ -42,7 +42,8 @@ impl Stretch {
         }
         let (needed, looks) = (std::mem::take(&mut self.needed), std::mem::take(&mut self.looks));
         let from = |steps: u8| needed[usize::from(steps)..].iter().sum::<u64>();
-        let is_enough = |&steps: &u8| from(0) < BLOCKS_MIN || from(steps + 1) * BLOCKS_PER_MISS <= from(0);
+        let per_miss = |steps: u8| if steps < current { 2 * BLOCKS_PER_MISS } else { BLOCKS_PER_MISS };
+        let is_enough = |&steps: &u8| from(0) < BLOCKS_MIN || from(steps + 1) * per_miss(steps) <= from(0);
         let wanted = (0..STRETCH_MAX).find(is_enough).unwrap_or(STRETCH_MAX);
         self.looks_with_room = if wanted < current { self.looks_with_room.saturating_add(looks) } else { 0 };
         self.has_changed = wanted > current || self.looks_with_room >= LOOKS_TO_SHORTEN;
