@@ -9,7 +9,7 @@
 const LEAST: usize = 32;
 const MOST: usize = 512;
 /// The limit falls if more than one block in this many misses its window. Far partners and stalls cause some misses at any limit.
-const BLOCKS_PER_MISS: usize = 4;
+const BLOCKS_PER_MISS: usize = 8;
 
 pub(super) struct PassLimit {
     limit: usize,
