@@ -202,7 +202,7 @@ impl Scheduler {
             }
             None => {}
         }
-        self.strain.note_arrival();
+        self.strain.note_arrival(env.now);
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
         if is_urgent {

@@ -67,7 +67,11 @@ impl Gauge {
         }
     }
 
-    pub fn note_arrival(&mut self) {
+    /// A spell begins with its first arrival. A leader that was stalled while it had nothing to do finds a clump, which is no queue.
+    pub fn note_arrival(&mut self, now: Moment) {
+        if self.arrivals == 0 {
+            self.drained_at = now;
+        }
         self.arrivals = self.arrivals.saturating_add(1);
     }
 
@@ -150,12 +154,20 @@ mod tests {
         let mut gauge = Gauge::with_wait(Duration::MAX);
         (0..20).map(|round| Moment(round * 200_000)).any(|start| {
             gauge.note_drained(start);
-            (0..arrivals).for_each(|_| gauge.note_arrival());
+            (0..arrivals).for_each(|_| gauge.note_arrival(start));
             let end = start + Duration::from_millis(busy);
             assert_eq!(gauge.is_queueing(end), arrivals >= ARRIVALS_MIN && busy >= 20);
             gauge.note_drained(end);
             gauge.has_been_queueing(end)
         })
+    }
+
+    #[test]
+    fn a_clump_after_a_stall_is_a_queue_only_if_it_takes_long() {
+        let (mut gauge, woke_at) = (Gauge::with_wait(Duration::MAX), Moment(100_000));
+        gauge.note_drained(Moment(0));
+        (0..200).for_each(|_| gauge.note_arrival(woke_at));
+        assert!(!gauge.is_queueing(woke_at + SPELL_MAX / 2) && gauge.is_queueing(woke_at + SPELL_MAX));
     }
 
     #[test]
