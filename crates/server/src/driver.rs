@@ -146,6 +146,7 @@ impl Driver {
         let dial = |peer| dial(peer, &self.node, &self.services.directory, &self.services.switchboard);
         let patience = self.node.patience();
         self.services.network.flush_with(clock::now(), patience, dial);
+        self.services.network.follow_round_trips(now, |site| self.node.round_trip(site));
         self.services.network.keep_in_touch(now, dial);
         self.buffers = Buffers { events, arrivals, outputs };
 

@@ -4,8 +4,9 @@
 //! leaders committed.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use tidemark_base::{Format, Moment, Tick};
+use tidemark_base::{Format, Moment, SiteId, Tick};
 use tidemark_consensus::MemberSet;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
@@ -106,6 +107,11 @@ impl Node {
             self.survey.note_handover(now);
             tracing::warn!("another node of this site has better links to the other sites; handing over");
         }
+    }
+
+    /// As this node's pings show it, if it leads, and no less than the plan's.
+    pub fn round_trip(&self, site: SiteId) -> Option<Duration> {
+        Some(self.leader.as_ref()?.round_trip(site)?.max(self.context.plan.round_trip(self.id.site, site)))
     }
 
     /// Not just after this node was paused, since every site then seems quiet.

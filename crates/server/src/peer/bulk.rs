@@ -43,9 +43,10 @@ impl Slicer {
         self.frames.len() - self.sliced
     }
 
-    /// Takes the frame that `output` has from `start` on, if it is to go this way.
-    pub fn divert(&mut self, output: &mut Vec<u8>, start: usize) {
-        if self.frames.is_empty() && output.len() - start < BULK_BYTES_MIN {
+    /// Takes the frame that `output` has from `start` on, if it is to go this way. A small one does if room `is_scarce`, to be
+    /// compressed with those around it.
+    pub fn divert(&mut self, output: &mut Vec<u8>, start: usize, is_scarce: bool) {
+        if self.frames.is_empty() && output.len() - start < BULK_BYTES_MIN && !is_scarce {
             return;
         }
         if self.frames.is_empty() && start == 0 {
@@ -97,7 +98,7 @@ mod tests {
     /// Sends `bytes` at so many slices in 10 ms. Returns what they came to on the line.
     fn carry(bytes: &[u8], slices_at_once: u64) -> usize {
         let (mut slicer, mut line, mut joined) = (Slicer::default(), Vec::new(), Vec::new());
-        slicer.divert(&mut bytes.to_vec(), 0);
+        slicer.divert(&mut bytes.to_vec(), 0, false);
         (0..).find(|count| !slicer.cut(Moment(10_000_000 + 10_000 * count / slices_at_once), &mut line));
         let mut rest = &line[..];
         while let Some((slice, size)) = Slice::parse(rest).unwrap() {

@@ -81,6 +81,15 @@ impl Connection {
         }
     }
 
+    /// The line has become shorter since the handshake. With its old patience the connection would outlast the next outage, and TCP
+    /// takes far longer to recover from that than a new one takes to make.
+    pub fn shorten_round_trip(&mut self, round_trip: Duration) {
+        if round_trip < self.wire.round_trip / 2 {
+            // The next write sets the patience.
+            (self.wire.round_trip, self.used_at) = (round_trip, None);
+        }
+    }
+
     pub fn wire(&self) -> &Wire {
         &self.wire
     }
@@ -102,7 +111,7 @@ impl Connection {
 
     fn divert(&mut self, start: usize, urgency: Urgency) {
         if let Some(slicer) = self.slicer.as_mut().filter(|_| urgency == Urgency::InOrder) {
-            slicer.divert(&mut self.output, start);
+            slicer.divert(&mut self.output, start, self.warm_up.is_under_way());
         }
     }
 
@@ -151,6 +160,10 @@ impl Connection {
         }
         if self.used_at.replace(now).is_none() {
             timeouts::set_patience((&self.wire.socket).into(), patience(self.wire.round_trip))?;
+        }
+        // A write of its own would take one more of the few segments that TCP allows so far.
+        if let Some(slicer) = self.slicer.as_mut().filter(|_| self.warm_up.is_under_way() && !self.is_watched) {
+            slicer.cut(now, &mut self.output);
         }
         let mut sent = self.write()?;
         for _ in 0..SLICES_AT_ONCE_MAX {

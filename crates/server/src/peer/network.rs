@@ -265,6 +265,16 @@ impl Network {
         }
     }
 
+    /// Has the connections' patience follow the round trips to other sites, as far as those are `measured`. It acts when
+    /// [`Network::keep_in_touch`] is next due.
+    pub fn follow_round_trips(&mut self, now: Moment, measured: impl Fn(SiteId) -> Option<Duration>) {
+        if now >= self.neighbours_due {
+            for connection in self.connections.values_mut() {
+                measured(connection.peer.site).into_iter().for_each(|it| connection.shorten_round_trip(it));
+            }
+        }
+    }
+
     /// A member's process that has hung still has its connections when another takes its place. Without them it must call, and is refused.
     fn close_replaced(&mut self, now: Moment) {
         let process = |token| Some(self.connections.get(&token)?.wire().process?.id);

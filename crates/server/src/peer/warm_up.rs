@@ -25,9 +25,13 @@ impl WarmUp {
         Self { round_trip, gap: round_trip / FIRST_WRITES, writes: 0, next_at: Moment(0) }
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.gap >= GAP_MIN
+    }
+
     /// Whether to write now. If not, the next beat of the node asks again.
     pub fn allows_write(&mut self, now: Moment) -> bool {
-        if self.gap < GAP_MIN {
+        if !self.is_under_way() {
             return true;
         }
         if now < self.next_at {
