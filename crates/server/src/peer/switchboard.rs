@@ -25,10 +25,13 @@ use crate::disk::Disk;
 use crate::limited_port;
 use crate::mailbox::{Event, Mailbox};
 
-/// How long a dial waits for the peer's kernel to answer.
-const KNOCK_MAX: Duration = Duration::from_secs(8);
-/// TCP repeats its first packet after a second, and then ever more slowly. So a new try begins this often beside the first.
-const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a dial's patient try waits for the peer's kernel to answer. The whole dial takes under 3 s more.
+const KNOCK_MAX: Duration = Duration::from_millis(5400);
+/// TCP repeats its first packet after a second, and again after two or three. Linux lets a connection that has needed both repeats begin
+/// with one segment in place of ten, which costs a long line three round trips. So a try ends before that.
+const TRY_MAX: Duration = Duration::from_millis(1950);
+/// So many are under way at once, evenly spaced.
+const TRIES: u32 = 3;
 /// For all that follows, at either end. A peer whose kernel answers is only slow or busy, and to hang up would waste its work.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 const ASKING_PAUSE: Duration = Duration::from_secs(1);
@@ -219,7 +222,7 @@ impl Switchboard {
         let connect = async {
             let (socket, knocked) = knock(|| self.address(peer)).await?;
             timeouts::prepare(&socket)?;
-            timeouts::set_patience((&socket).into(), KNOCK_INTERVAL + patience(self.round_trip(peer, knocked)))?;
+            timeouts::set_patience((&socket).into(), TRY_MAX + patience(self.round_trip(peer, knocked)))?;
             let began = Instant::now();
             let call = async {
                 let delay = self.injector.links().handshake_delay(peer);
@@ -317,24 +320,35 @@ impl Switchboard {
     }
 }
 
-/// Opens a socket, and says how long that took. The first try is patient, for a long line, and the others find a line that has
-/// just come back.
+/// Opens a socket, and says how long the try took that did. Short tries find a line that has just come back. A patient one joins them
+/// later, for a line that is longer than any should be.
 async fn knock(address: impl Fn() -> anyhow::Result<Address>) -> anyhow::Result<(TcpStream, Duration)> {
     let try_once = || async {
         let (address, began) = (address()?, Instant::now());
         anyhow::Ok((TcpStream::connect((address.host.as_str(), address.port)).await?, began.elapsed()))
     };
-    let try_again = async {
-        tokio::time::sleep(KNOCK_INTERVAL).await;
+    let keep_trying = |place: u32| async move {
+        if place > 0 {
+            tokio::time::sleep(TRY_MAX * place / TRIES).await;
+        }
         loop {
-            if let Ok(answer) = timeout(KNOCK_INTERVAL, try_once()).await {
+            if let Ok(answer) = timeout(TRY_MAX, try_once()).await {
                 return answer;
             }
         }
     };
+    let try_patiently = async {
+        tokio::time::sleep(TRY_MAX).await;
+        let answer = timeout(KNOCK_MAX, try_once()).await;
+        // If the line has only been down, a short try is about to get through too.
+        tokio::time::sleep(TRY_MAX / TRIES).await;
+        answer.context("it does not answer")?
+    };
     tokio::select! {
-        answer = timeout(KNOCK_MAX, try_once()) => answer.context("it does not answer")?,
-        answer = try_again => answer,
+        answer = keep_trying(0) => answer,
+        answer = keep_trying(1) => answer,
+        answer = keep_trying(2) => answer,
+        answer = try_patiently => answer,
     }
 }
 
