@@ -59,11 +59,6 @@ impl Consensus {
         }
     }
 
-    /// Has a leader's followers send their hellos now, as they do at each heartbeat. No timer changes.
-    pub fn ask_for_hellos(&mut self) {
-        self.raft.ping();
-    }
-
     fn count_tick(&mut self, now: Moment, may_campaign: bool, has_just_heard_leader: bool) {
         self.syncs.note_heartbeat(self.raft.raft.raft_log.last_index());
         if self.is_leader() {

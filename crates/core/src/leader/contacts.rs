@@ -8,7 +8,6 @@ mod interest;
 mod pings;
 mod proof;
 mod questions;
-mod reports;
 mod rhythm;
 mod silence;
 mod stalls;
@@ -27,9 +26,9 @@ use tidemark_wire::stream::StreamKey;
 use self::clock_offset::ClockOffset;
 use self::time_lead::TimeLead;
 use super::contacts::interest::Interest;
+use crate::Term;
 use crate::context::Context;
 use crate::site::{Frontier, SiteState};
-use crate::{LogIndex, Term};
 
 /// One for TCP, one for TLS and two for the nodes' own handshake.
 pub(super) const CONNECTING_ROUND_TRIPS: u32 = 4;
@@ -50,7 +49,6 @@ pub(super) struct Contacts {
     calls_at: Moment,
     /// No write before this waits to hear that reads here see it, unless it has been found to.
     first_awaited: Tick,
-    reports: Reports,
     interest: Interest,
     assurances: Assurances,
     /// When this node last woke from a pause.
@@ -169,17 +167,6 @@ struct Rhythm {
     call_at: Option<Moment>,
 }
 
-/// The state of [`reports`].
-#[derive(Default)]
-struct Reports {
-    /// The tick that all marks had passed at the last look, and whose was the lowest.
-    through: Tick,
-    slowest: Option<SiteId>,
-    /// The entry that has those marks, and when the first report that they allow should leave.
-    coming: Option<(LogIndex, Moment)>,
-    ask_at: Option<Moment>,
-}
-
 /// All of a frontier that the wanted cover depends on.
 struct Grounds {
     late: Arc<BTreeMap<tidemark_base::Fragment, tidemark_wire::promises::LateFragment>>,
@@ -271,7 +258,6 @@ impl Contacts {
             calls_at: Moment::MAX,
             is_strained: false,
             first_awaited,
-            reports: Reports::default(),
             interest,
             assurances: given,
             woke_at,

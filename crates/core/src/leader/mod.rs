@@ -498,8 +498,7 @@ impl Leader {
         self.contacts.is_strained = self.scheduler.strain.has_been_queueing(now);
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
         self.wake_at = self.wake_at.min(self.contacts.next_question_at(now)).min(self.contacts.next_call_at());
-        let ask_at = self.contacts.review_reports(now, replica.state.applied.index);
-        self.wake_at = self.wake_at.min(self.contacts.next_far_ping_at(now)).min(ask_at);
+        self.wake_at = self.wake_at.min(self.contacts.next_far_ping_at(now));
         self.wake_at =
             self.wake_at.min(self.fills.poll(host, &self.contacts, &self.sender, self.scheduler.has_work())?);
         self.wake_at = self.wake_at.min(if has_more {

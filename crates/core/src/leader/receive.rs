@@ -83,10 +83,7 @@ impl Leader {
         self.contacts.note_received(writer, &items);
         let sent = is_dropping.then_some(packet.sent);
         self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent });
-        if let Some(late) = &mut self.clocks.late {
-            late.note_packet(host.now, writer, &self.pending.frontier);
-            self.contacts.note_mark(host, writer, late.phases.length(), &mut self.pending);
-        }
+        self.clocks.late.iter_mut().for_each(|late| late.note_packet(host.now, writer, &self.pending.frontier));
         self.scheduler.note_mark(writer);
     }
 

@@ -247,9 +247,6 @@ impl Node {
         if (self.has_news_for_leader || self.has_news_of_sites) && !self.is_resting {
             self.review_detours(now);
         }
-        if self.leader.as_mut().is_some_and(|leader| leader.take_question_for_members(now)) {
-            self.consensus.ask_for_hellos();
-        }
         self.poll_forwarding(now);
 
         for message in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {

@@ -8,7 +8,7 @@
 //! | a claim on a row or its end, while no entry is in flight | at once, since a queue's workers are few and each job takes several commits |
 //! | an answer, while no entry is in flight and clients overlap | half an interval, or a whole one if the node is short of CPU |
 //! | anything else that someone waits for | an interval |
-//! | only what has arrived from other sites | with the clock's next step, or in time for a report that another site waits for |
+//! | only what has arrived from other sites | with the clock's next step |
 //!
 //! See `journal/self-clocked-entries.md`.
 
@@ -39,7 +39,6 @@ pub(in crate::leader) struct Cadence {
     urgency: Urgency,
     has_overlap: bool,
     is_hurried: bool,
-    deadline: Option<Moment>,
     /// Whether it wants no company.
     pub is_prompt: bool,
     sealed_at: Moment,
@@ -82,10 +81,6 @@ impl Cadence {
         self.is_hurried = true;
     }
 
-    pub fn seal_by(&mut self, deadline: Moment) {
-        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
-    }
-
     pub fn is_in_cycles(&self) -> bool {
         !self.cycle.is_zero()
     }
@@ -102,9 +97,7 @@ impl Cadence {
             Urgency::Client if !is_in_flight && self.is_prompt => Moment(0),
             Urgency::Client if !is_in_flight => self.sealed_at + self.gap(interval),
             Urgency::Client | Urgency::Protocol => self.sealed_at + interval,
-            Urgency::Nobody => {
-                self.deadline.map_or(Moment::MAX, |it| it.max(self.sealed_at + interval)).min(self.sealed_at + idle)
-            }
+            Urgency::Nobody => self.sealed_at + idle,
         }
     }
 
@@ -116,7 +109,7 @@ impl Cadence {
 
     pub fn note_sealed(&mut self, now: Moment) {
         self.hurried += WEIGHT * (f32::from(self.is_hurried) - self.hurried);
-        (self.sealed_at, self.is_hurried, self.is_prompt, self.deadline) = (now, false, false, None);
+        (self.sealed_at, self.is_hurried, self.is_prompt) = (now, false, false);
     }
 
     fn gap(&self, interval: Duration) -> Duration {

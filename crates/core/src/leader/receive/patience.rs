@@ -46,11 +46,6 @@ impl Leader {
             || self.scheduler.awaits_other_sites()
     }
 
-    /// Whether another site's answer waits to hear what the other members' reads see, and should not until the next beat.
-    pub fn take_question_for_members(&mut self, now: Moment) -> bool {
-        self.contacts.take_question_for_members(now, self.beat_at)
-    }
-
     /// The first after any that is due `now`.
     pub fn next_beat(&self, now: Moment) -> Moment {
         if now < self.beat_at { self.beat_at } else { now + self.context.tuning.timeouts.heartbeat }

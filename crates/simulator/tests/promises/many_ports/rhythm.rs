@@ -136,30 +136,6 @@ fn a_long_link_that_is_steadily_a_little_slow_needs_no_more_calls_for_that() -> 
     ports.cluster.finish().map(drop)
 }
 
-#[test]
-fn an_awaited_write_does_not_wait_for_a_far_holders_next_heartbeat() -> Script {
-    let mut ports = Ports::quiet_among_many(|mix| {
-        [0, 1, 2, 3].into_iter().for_each(|site| set_round_trip(mix, (site, 4), 340));
-        let plan = Arc::make_mut(&mut mix.plan);
-        let mut spec = plan.placement.spec().clone();
-        spec.sites.iter_mut().for_each(|(_, nodes)| *nodes = 3);
-        // Unlike the other two, this table is awaited.
-        spec.copies.insert("plans".into(), spec.copies["berths"].clone());
-        plan.placement = Placement::new(spec);
-    })?;
-    ports.cluster.inject(Fault::SlowSite(SiteId(4), millis(30)))?;
-    let write = |ports: &Ports, site, _| vec![Op::put(ports.place("plans", site), 0)];
-    let mut sent = Vec::new();
-    for _ in 0..30 {
-        sent.extend(ports.send(20, write)?);
-        ports.cluster.run_for(millis(991))?;
-    }
-    // Up to two phases of 192 ms for the lead, 200 for the last mark, and 170 for the report. The first writes also change the cover.
-    let longest = ports.longest_wait(&sent[50..])?;
-    assert!(longest < millis(2 * 192 + 200 + 170 + 35), "{longest:?}");
-    ports.cluster.finish().map(drop)
-}
-
 fn set_round_trip(mix: &mut Mix, (one, other): (usize, usize), ms: u64) {
     let round_trips = &mut Arc::make_mut(&mut mix.plan).round_trips;
     (round_trips[one][other], round_trips[other][one]) = (millis(ms), millis(ms));
