@@ -1,7 +1,7 @@
 # What a replan and a quote wait for, among many ports
 
 **The problem.** On `world` at 5,000 a second, a replan's p99 was about 1,200 ms against a target of 800, and a quote's 212 against 100.
-**Replans are now 60 to 110 ms quicker on slices. Both targets are still missed, and neither can be met by trimming.**
+**Both targets are still missed, and neither can be met by trimming.** One change made replans 60 to 110 ms quicker on slices, and was taken out again.
 
 ## A replan
 
@@ -18,9 +18,9 @@ No turn was spaced out or given twice, of 494 counted. So with no delay at all i
 Two waits were not the links'. A quiet holder logs the marks that have come only with its own next step, so a mark that just misses that waits a whole phase.
 And its followers say what they see only at the next heartbeat. The answer waits for the slowest of a dozen holders, so it nearly always met the worst of the second.
 
-## What was built
+## What was tried
 
-Each report has a time to leave by, so that it reaches its writer within a phase and a half of the write (`contacts/reports.rs`). A near holder makes that anyway, and does nothing new.
+In `66cc6be7`, each report has a time to leave by, so that it reaches its writer within a phase and a half of the write. A near holder makes that anyway, and does nothing new.
 One that would not logs the last mark in time, and then sends an extra heartbeat. A leader in [cycles](cycles.md) does neither.
 
 Slices of 20 ports side by side on five cores of a busy machine, without LTO, one run each. Times are in ms.
@@ -29,9 +29,19 @@ Slices of 20 ports side by side on five cores of a busy machine, without LTO, on
 | --- | --- | --- | --- | --- |
 | no limit, as before | 838 / 1,038 / 1,357 | 1.75 | 964 / 1,173 | 12,470 |
 | two phases | | | 859 / 1,081 | 13,100 |
-| **one and a half** | 775 / 977 / 1,275 | 1.82 | 854 / 1,079 | 13,530 |
+| one and a half | 775 / 977 / 1,275 | 1.82 | 854 / 1,079 | 13,530 |
 
-**It costs 3 to 4% of the CPU** while replans flow. Two phases cost less, but on a calm slice the last wait then sat at that limit: 395 ms at the median.
+That is 3 to 4% more CPU while replans flow. With two phases, the last wait sat at that limit on a calm slice: 395 ms at the median.
+
+Then `world` itself, on 32 cores with 2 million records, one run each and in this order. The last two also had [three changes that gained about 1%](wake-ups-by-cause.md).
+
+| time allowed | core-seconds that the host withheld | cores at 50 a second | at 5,000: replan p99 | booking p50 / p99 | µs |
+| --- | --- | --- | --- | --- | --- |
+| no limit | 0 | 4.3 | 1,235 | 3.3 / 12 | 2,703 |
+| one and a half | 4 | 4.6 | 1,158 | 4.2 / 24 | 3,224 |
+| two phases | 3 | 4.9 | 1,241 | 3.9 / 18 | 3,132 |
+
+The host may explain much of the loss, since the cores at 50 rose too, where there are few reports to hurry. But nothing shows that bookings do not pay for it, and no target is met with it. **So it was reverted.**
 
 ## Not built
 

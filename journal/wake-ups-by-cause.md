@@ -52,6 +52,11 @@ With one round in each beat, a leader sent 266 pings a second where it had sent 
 The kept change comes from the same count. Eager links with round trips of 250 ms or more were 7% of the links, and had 22% of the pings. A proof already lasts longer by as much as the line is steadily slow, which includes the rounds,
 but the calls' period did not know that. The longest links now have 23 pings a second each way, where they had 35.
 
+## Three ports cut off
+
+Under `"carry"`, `a395f9a8` ran four times on 30 ports at 1,000 a second, with the three smallest cut off for six of the seven seconds. The other ports refused 6, 1, 0 and 0 of about 1,900 bookings.
+**Those are still not traced,** since `bench` keeps one message for each code, and those were the lost ports' own. [Rows that a lost port was changing](../docs/outages.md) would explain them. Next, drive the lost ports from a second `bench`, with `--sites`.
+
 ## What stands in the way
 
 At rest a site's 44 ms of CPU a second are three things, each of which a promise needs. The shares are worked out from the tables above.
