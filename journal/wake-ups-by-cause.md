@@ -55,7 +55,8 @@ but the calls' period did not know that. The longest links now have 23 pings a s
 ## Three ports cut off
 
 Under `"carry"`, `a395f9a8` ran four times on 30 ports at 1,000 a second, with the three smallest cut off for six of the seven seconds. The other ports refused 6, 1, 0 and 0 of about 1,900 bookings.
-**Those are still not traced,** since `bench` keeps one message for each code, and those were the lost ports' own. [Rows that a lost port was changing](../docs/outages.md) would explain them. Next, drive the lost ports from a second `bench`, with `--sites`.
+Five more runs, at 1,200, drove the lost ports from a second `bench`, so that the others' messages were kept. They refused 1 booking of about 9,900, and 41 other transactions in three of the runs.
+All had `55T02`, and each run's example was of a pool that a lost port writes too. **The few bookings are still not traced,** since `bench` keeps one message for each code. [Rows that a lost port was changing](../docs/outages.md) would explain them.
 
 ## What stands in the way
 

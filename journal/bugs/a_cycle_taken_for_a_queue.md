@@ -8,3 +8,4 @@ and only those two ports get about 32 writes in that time. Their nodes then limi
 **Fix.** After a rest, the spell begins with the next poll. A leader that cannot get through a cycle's work leaves its cycles, and is judged as before.
 
 **Test.** `the_bookings_that_gather_for_one_cycle_are_not_taken_for_a_queue`, which fails without the fix. On 20 real ports, with a hub offered 790 bookings a second, it did 705 where it had done 489, in one run each.
+The cause was worked out from the code and those figures. `world` at 25,000 was not run again with this fix by itself.
