@@ -34,8 +34,9 @@ def keep_booking(site, partner):
         while not has_ended.is_set():
             try:
                 sql(connection, "BEGIN"), sql(connection, FREE % partner)
-                [(free,)] = sql(connection, FREE % site)
-                sql(connection, f"UPDATE sailings SET free = {free - 1} WHERE port = '{site}' AND k = 1")
+                # The first snapshots may be from before the row was made.
+                for (free,) in sql(connection, FREE % site):
+                    sql(connection, f"UPDATE sailings SET free = {free - 1} WHERE port = '{site}' AND k = 1")
                 sql(connection, "COMMIT"), counts.update(["booked"])
             except psycopg2.Error:
                 sql(connection, "ROLLBACK")
