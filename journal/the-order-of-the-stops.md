@@ -34,4 +34,6 @@ The swaps in those rows start from the ring, and not from the loads as the delet
 
 ## What stands in the way
 
+**The ring has not run on real nodes,** for `mixed` or for `orm`. By the planner's measure the hot rows have a tenth less time than they had.
+
 The target is 40. With free CPU and the map's order the p99 is 66, so it is the chain itself. It would take bookings that replan without waiting for each other's fences, which is not built.
