@@ -33,7 +33,6 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [How far ahead the early lane runs](lead.md), and what replaced that: [a replan no longer waits for every port](alternating-early-lane.md)
 - [One sick port must not slow the rest](sick-port.md)
 - [A head start at the tide](head-start.md)
-- [Learning the lanes from the traffic](choosing-lanes.md), and [having them from the first booking](lanes-from-the-start.md) (not merged)
 - [Learning the lanes from the traffic](choosing-lanes.md), and [having them from the first booking](lanes-from-the-start.md)
 - [The lanes on a real cluster](lanes-measured.md)
 - [Bookings that use a replaced berth plan](stale-plans.md)
@@ -63,6 +62,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Retiring a port, alive or lost](retiring.md)
 - [One control log](control-log.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Two jobs that operators still cannot do](absent-ports-and-growing-sites.md)
 - [Leaving format 10](leaving-format-10.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Reading files as people save them](reading-files.md)

@@ -1,8 +1,5 @@
 # Lanes from the first booking
 
-**State: built, and not merged.** It is the commit "core: the lanes follow the catalog and the cluster file from the start" and the two after it. They also mend a detour that
-follows its peer onto a dead way, a slow disk that is taken for a stall, and two sites that stand still when the lanes end. Next: rebase, run the gate, and mend the tests that count on one lane.
-
 **The problem.** The chooser wanted 100 writers in counts that lost 30% every 0.7 s. So under 43 writes a second the lanes never came on, and dense at 50 a
 second had a booking p99 of 376 ms. The largest carriers book less than one box a second. A cold start also took 3 to 4 s at any rate, a small port's
 first booking waited a lead for its fragments to move, and nothing was chosen while the first site was away.
