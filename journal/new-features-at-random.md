@@ -15,6 +15,17 @@ After the fixes, with seeds that had not been used, all of these agreed with Pos
 | `random_types` | 315 | 300 | 45,000 |
 | `random_plans`, with MERGE, ROLLUP and percentiles | 316 | 5,000 | 5,000 |
 
+**A second run, with the seeds 411 to 416, did not all agree.** The 172,000 statements of the other tests did, and `random_indexes` stopped at this under `SEED=413 TABLES=300`, in short:
+
+```sql
+CREATE UNIQUE INDEX ON t (k) WHERE a <> 2;
+CREATE UNIQUE INDEX ON t (k) WHERE a = NULL::int;
+INSERT INTO t VALUES (2, 1, 1) ON CONFLICT (k) WHERE a > NULL::int DO NOTHING;  -- beside (1, 1, 1)
+```
+
+A condition that is never true implies both predicates here, so the row is skipped. PostgreSQL proves only the second, and gives `23505` from the first. **That is not fixed.**
+Nor is its wider form: the test lets us prove an implication for which PostgreSQL gives `42P10`, and then checks only that PostgreSQL's indexes take our rows. The fix is to prove an arbiter by PostgreSQL's rules alone.
+
 They run on the engine over rows in memory, and not on a node. Two errors of the classes `22` and `23` count as equal for a write, since a row that breaks several rules may be told of any.
 No generator has a constant that fails, which [gets `0A000`](../docs/sql.md#rare-refusals) if no row reaches it. Temporary tables, materialized views and procedures are in none of them.
 

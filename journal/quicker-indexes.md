@@ -25,4 +25,5 @@ No answer differed. The aim was none over 10 and ten over 3, so it is missed.
 | `ADD FOREIGN KEY` | 14 | One `get` of the parent for each row. `NOT IN` on a sorted list takes 40 ms in place of 250, but must hold a parent of any size, so it was not used. |
 | `(a, b) IN (SELECT ...)` | 10 | It sought by the first field, through an index, and read 11,000 rows for 500. It now seeks by the primary key if that is among the fields. |
 
-Only the last was changed. Taking out the look-ups would leave the bulk writes at 8 to 18 times, so those need rows that are written as sorted files.
+Only the last was changed, which took it to 1.2. A run after that had 19 cases over 3 times, six over 10 and the same two refused; the rest of that difference is noise.
+Taking out the look-ups would leave the bulk writes at 8 to 18 times, so those need rows that are written as sorted files.

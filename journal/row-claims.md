@@ -60,6 +60,7 @@ That is 45 to 49% of PostgreSQL's rate, short of the half that was wanted. A lat
 | the data is on | PostgreSQL | Tidemark | with no wait for company while most commits are a queue's |
 | --- | --- | --- | --- |
 | a disk that others were using | 1,031, 1,035 | 399, 422 | 400, 362 |
+| a disk, on a fuller machine | 633, 658 | 324, 309 | |
 | tmpfs | 1,710, 1,743 | 563 | 587, 551 |
 
 A COMMIT took 3 ms, and on a crowded machine requests gather for 4, so I blamed the cadence again. That change was committed and reverted. With it all four cores were full,
