@@ -41,7 +41,7 @@ Probably each stall ends in a clump of requests, which looks like a queue, so th
 One machine shows it. Two ports ran on two cores at 6,000 a second, and each node of one port was stopped for about half the time, in random spells of 15 or 30 ms. `a395f9a8` refused 5 and 10% of that port's bookings, and `5578debd` none, with a p99 of 265 and 339.
 
 A higher least limit, 64 or 128 places in place of 16, was tried on a build whose limit shrinks only while most ticks show a queue. It gained nothing: at 4,000 a second none of the three refused any, and the p99 was 432 to 505 with 16, 451 with 64 and 814 with 128.
-With no limit at all, 7% were refused. Those builds had no link-time optimisation and shared a busy machine, so they do not show that the fault is cured.
+With no limit at all, 7% were refused. Those builds had no link-time optimisation and shared a busy machine, so they do not show that the fault is cured. [It is only lessened.](full-size-again.md#the-door-is-better-and-not-cured)
 
 ## A history among 100 ports
 

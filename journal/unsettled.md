@@ -25,6 +25,7 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - With a fresh folder backup between two losses, `retire` says that nothing more of the first port is loaded, and suggests deleting rows that it has just loaded. An independent test saw it.
 - At `91cf2b43`, seed 990003169 (a holder never catches up) and `--mixed --unique` 990004857 (a block keeps losing) fail too. Neither was traced.
 - Among 100 ports, [a port whose machine was starved](pushed-to-the-limits.md#faults-at-peak) sent four times its usual packets while three others were cut off, and lost its quorum. They were not counted by kind; searches for detours are the guess.
+- Among 100 ports, [compacting took 6 cores at 50 transactions a second](full-size-again.md#what-stands-in-the-way), minutes after the load. What starts it is not known.
   Its nodes then logged that too few can vote, and advised starting the others, which had never stopped.
 - `verify` on 20 ports fails "what a fault does not touch goes on" when [90 links are cut](cycles.md#checks), as `5578debd` does.
 - `mixed` at peak had 14 of `55T02` in one run, with no older build beside it.

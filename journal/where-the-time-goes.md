@@ -2,6 +2,7 @@
 
 **The full size runs:** 100 ports, 300 nodes, a billion records, 100,000 terminals and 25,000 transactions a second, with TLS and `"carry"`.
 A booking takes about three times the hardware's limit at the median port, and seven times its CPU. **The p99 is 87 ms, against a target of 50.** The machines mostly wait, and the tail is that of the slowest machines.
+This is of `5578debd`. [The same table for `0ccc6dbd`](full-size-again.md#the-table) is newer.
 
 ## The questions
 
