@@ -111,7 +111,7 @@ impl Parts {
         tokio::spawn(switchboard.clone().listen(listeners.peer.listen()?));
 
         let (disk_status, disk_watch) = watch::channel(DiskStatus::default());
-        disk.clone().watch_folder(config.directory.clone())?;
+        disk.clone().watch_folder()?;
 
         let hot_rows = Arc::new(HotRows::new(config.directory.clone(), config.node.site));
         let (recorder, stall_min) = (Arc::<Recorder>::default(), Duration::from_millis(arguments.stall_ms));

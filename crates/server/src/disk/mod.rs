@@ -36,6 +36,7 @@ pub struct Disk {
     path: PathBuf,
     site_size: usize,
     mailbox: Arc<Mailbox>,
+    directory: Arc<Directory>,
     /// The store that the core has last been given. Reports about any other would be taken for reports about this one.
     in_use: Mutex<Weak<DiskStore>>,
     /// Held for good by the first thread that meets a failure.
@@ -78,7 +79,8 @@ impl Disk {
             }
         };
         let in_use = Mutex::new(Arc::downgrade(&folder.store()));
-        Ok(Arc::new(Self { folder, path: path.into(), site_size, mailbox, in_use, failing: Mutex::default() }))
+        let (path, directory) = (path.into(), config.directory.clone());
+        Ok(Arc::new(Self { folder, path, site_size, mailbox, directory, in_use, failing: Mutex::default() }))
     }
 
     pub fn folder(&self) -> &DataFolder {
@@ -91,17 +93,22 @@ impl Disk {
     }
 
     /// Starts the thread that tells the core how much room there is, and marks the folder with the format in force.
-    pub fn watch_folder(self: Arc<Self>, directory: Arc<Directory>) -> std::io::Result<()> {
+    pub fn watch_folder(self: Arc<Self>) -> std::io::Result<()> {
         process::spawn("space", move || {
             loop {
                 self.mailbox.post(Event::FreeSpace(self.expect(self.folder.free_bytes())));
-                match self.folder.raise_format(directory.format()) {
-                    Err(DiskError::Full(_)) => {}
-                    raised => self.expect(raised),
-                }
+                self.mark_format();
                 std::thread::sleep(SPACE_INTERVAL);
             }
         })
+    }
+
+    /// Marks the folder with the format in force, if there is room.
+    fn mark_format(&self) {
+        match self.folder.raise_format(self.directory.format()) {
+            Err(DiskError::Full(_)) => {}
+            raised => self.expect(raised),
+        }
     }
 
     /// On a thread of its own, since the others may all be waiting for room.

@@ -124,6 +124,10 @@ impl Writers {
         let mut writes = Vec::new();
         loop {
             self.log_writes.take_all(&mut writes);
+            // Only a folder in format 12 can withdraw a graceful stop, and by then it may have no room for the mark.
+            if writes.iter().any(|write: &LogWrite| write.recovery.is_some_and(|it| it.keeper.is_some())) {
+                disk.mark_format();
+            }
             disk.expect(disk.insist(WriteKind::Log, || self.recorder.log_sync.time(|| log.write(&writes))));
             helm.deliver(Event::Input(Input::LogSynced(writes[writes.len() - 1].number)));
             writes.clear();
