@@ -48,7 +48,7 @@ One run each on that slice, with a surge of 6 s at every port. The host's speed 
 | 6, for half | 1,032 | 977 | 2,068 | 546 |
 | never | 1,038 | 952 | 3,104 | 756 |
 
-`overloaded_site_gets_others_refused` had only `53T01` in three runs of three. [Later](what-refuses-a-block.md) the kind's door for windows was deleted, and that script passed in 7 of 10.
+`overloaded_site_gets_others_refused` had only `53T01` in three runs of three. [Later](what-refuses-a-block.md) the kind's door for windows was deleted, and that script still fails on a busy machine.
 
 Over real TCP, one of six ports was kept to one core and offered 12,000 more a second. It refused 66% of its bookings with `53T01`, and the other ports refused none, with a p99 of 11.
 Its refusals went on for 7 s after that load had ended, which was not traced.

@@ -55,15 +55,28 @@ That trial let the limit grow until one block in four missed, and also while str
 **The build as it stands has not run on 32 cores, or on separate machines.** The limit stays for ports that have cores to spare, where only the simulator shows its gain.
 
 **The door** also refused plain calls at a hub whose machine stalled. There were two causes. The leader counted a stall as a queue, and a limit that had begun kept shrinking while 27% of the ticks showed one.
-With a port's nodes stopped half of the time, its bookings now took 40 to 46 ms and 267 at p99, with none refused in two runs. Before, one run had 8% refused and the other 91 and 499. But that was another kind of build on fewer cores, and the two cures were not timed apart.
+With a port's nodes stopped half of the time, its bookings now took 40 to 46 ms and 267 at p99, with none refused in two runs. Before, one run had 8% refused and the other 91 and 499. But that was another kind of build on fewer cores, and the two cures were not timed apart. The second has since been taken out, and the first narrowed, [as below](#what-it-costs).
 
 **A hot row hurts only itself, at 15,000 a second.** With `--pause 2`, 455 bookings were refused, all for a crowded row. Cancellations had a p99 of 26 ms, and copies were 224 old. That was the third row's build, and one with no door and none of these changes had 693, 31 and 244.
 We did not record which voyages they were on, or how soon they were told. A refusal comes within a second of its try, and a block that has lost before takes longer.
 
 ## What it costs
 
-`overloaded_site_gets_others_refused` passed in 7 runs of 10. The three that failed ran four at once, on shared cores, and had 8 to 189 of `55T02` among 18,000 refusals. In that setting the earlier build passed 4 of 4.
-So did the trial with 32 passes and no laid-out turns. With those two changes it passed 1 of 8, whichever door it had. **So one of the two makes a starved port worse,** most likely the limit.
+`overloaded_site_gets_others_refused` got worse: a starved port had more writes refused with `55T02`. We blamed the limit on passes or the laid-out turns, **and that was wrong.**
+In traces of 13 runs no port's limit rose above 53. With it fixed at 32, and also with the earlier rules for rows, runs still had 265 to 1,064. The cause seems to be the door's two cures: a starved leader looks just like one that stalls.
+
+A trial build had a switch for each change. Four clusters ran at once on six cores of a busy machine, mostly each with other switches, and all four starved ports shared one core. That is harsher than the script alone.
+
+| | runs | with no `55T02` | with over 100 | median | refused at a port that is stopped half of the time, of 7,416 |
+| --- | --- | --- | --- | --- | --- |
+| `a395f9a8` | 11 | 2 | 1 | 12 | |
+| both cures | 12 | 2 | 6 | 102 | 116; 0 |
+| only that a stall is no queue | 8 | 1 | 5 | 145 | |
+| neither | 8 | 2 | 2 | 13 | 1,432; 304 |
+| **a stall is no queue unless the late clock is over 200 ms overdue** | 11 | 2 | 3 | 33 | 32; 0 |
+
+The last is what stands. So the door's limit again shrinks in every tick that shows a queue. Taking both cures out may be a little better for the others, but brings back the refusals at a hub that only stalls.
+Runs of one build differ a hundredfold, so these few give a direction and no more. **No build passes reliably in this setting,** and the script stays open.
 
 ## What failed
 
@@ -79,7 +92,7 @@ So did the trial with 32 passes and no laid-out turns. With those two changes it
 - **Lateness.** At 25,000 stops are reached 17 to 46 ms late on average, and 57 to 116 at p90, which comes out of every partner's window. We did not trace how much is last tries, and how much standing for marks.
 - **A change of the stretch seems to cut the open window short.** Requests now take new turns, but losses still come in a clump. So `phases_grow_for_blocks_that_miss_their_windows_and_shorten_afterwards` passes with its own seed and one of four others, as it about did before.
   The stops should move only when the clock does.
-- **`wide` without counters** had 6,252 refused with the door as it was, and 159 with none. On an overloaded slice it collapsed with none. It has not run with the door's two cures.
+- **`wide` without counters** had 6,252 refused with the door as it was, and 159 with none. On an overloaded slice it collapsed with none. It has not run with the door as it stands.
 
 ## What stays
 

@@ -9,4 +9,4 @@ A node that was stopped before that came back with a folder in format 11, and a 
 
 **Fix.** The log's thread marks the folder before it writes a stop that names a keeper.
 
-**Test.** That script, unchanged.
+**Test.** That script, unchanged. It failed in 3 runs of 6 before, and in none of 6 with the fix.

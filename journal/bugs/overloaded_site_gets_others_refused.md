@@ -10,5 +10,6 @@ The other two codes seem to come from turns of the leader's thread that are as l
 **What was tried.** Four other causes are fixed. Granting no lease to a clock that is 300 or 600 ms behind made no clear difference, but that was tried before [free rows](free_rows_hold_the_clock.md) were fixed.
 Since blocks wait for a window and hold no clock for long, five runs on three cores had 0, 2, 24, 35 and 72 of `55T02`, where one had 353 before, and neither of the other two codes.
 Since new blocks wait at [the door](../the-door.md), three runs on four cores had only `53T01`. It stays open until it has also passed on a busy machine, since a surge's first second is not held back.
+It does not: with four such ports on one core, 2 runs of 11 pass. [Two changes to the door made it worse](../what-refuses-a-block.md#what-it-costs), of which one is taken out and the other narrowed.
 
 **Test.** `tests/defects/core/overloaded_site_gets_others_refused.py`, which is expected to fail.
