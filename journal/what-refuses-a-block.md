@@ -55,7 +55,7 @@ That trial let the limit grow until one block in four missed, and also while str
 **The build as it stands has not run on 32 cores, or on separate machines.** The limit stays for ports that have cores to spare, where only the simulator shows its gain.
 
 **The door** also refused plain calls at a hub whose machine stalled. There were two causes. The leader counted a stall as a queue, and a limit that had begun kept shrinking while 27% of the ticks showed one.
-With a port's nodes stopped half of the time, its bookings now took 40 to 46 ms and 267 at p99, with none refused in two runs. Before, one run had 8% refused and the other 91 and 499. But that was another kind of build on fewer cores, and the two cures were not timed apart. The second has since been taken out, and the first narrowed, [as below](#what-it-costs).
+With a port's nodes stopped half of the time, its bookings now took 40 to 46 ms and 267 at p99, with none refused in two runs. Before, one run had 8% refused and the other 91 and 499. But that was another kind of build on fewer cores, and the two cures were not timed apart.
 
 **A hot row hurts only itself, at 15,000 a second.** With `--pause 2`, 455 bookings were refused, all for a crowded row. Cancellations had a p99 of 26 ms, and copies were 224 old. That was the third row's build, and one with no door and none of these changes had 693, 31 and 244.
 We did not record which voyages they were on, or how soon they were told. A refusal comes within a second of its try, and a block that has lost before takes longer.
@@ -70,12 +70,13 @@ A trial build had a switch for each change. Four clusters ran at once on six cor
 | | runs | with no `55T02` | with over 100 | median | refused at a port that is stopped half of the time, of 7,416 |
 | --- | --- | --- | --- | --- | --- |
 | `a395f9a8` | 11 | 2 | 1 | 12 | |
-| both cures | 12 | 2 | 6 | 102 | 116; 0 |
+| **both cures** | 12 | 2 | 6 | 102 | 116; 0 |
 | only that a stall is no queue | 8 | 1 | 5 | 145 | |
 | neither | 8 | 2 | 2 | 13 | 1,432; 304 |
-| **a stall is no queue unless the late clock is over 200 ms overdue** | 11 | 2 | 3 | 33 | 32; 0 |
+| only that a stall is no queue, unless the late clock is over 200 ms overdue | 11 | 2 | 3 | 33 | 32; 0 |
 
-The last is what stands. So the door's limit again shrinks in every tick that shows a queue. Taking both cures out may be a little better for the others, but brings back the refusals at a hub that only stalls.
+**Both cures stay.** Taking them out brings back the refusals of plain bookings at a hub that only stalls. The last row may be the best of both, and is in the history, as the two commits before the one that takes them out again.
+But it came after the runs at peak and at full size, which all had both cures, and it has run at neither. Time it there first.
 Runs of one build differ a hundredfold, so these few give a direction and no more. **No build passes reliably in this setting,** and the script stays open.
 
 ## What failed
@@ -92,7 +93,7 @@ Runs of one build differ a hundredfold, so these few give a direction and no mor
 - **Lateness.** At 25,000 stops are reached 17 to 46 ms late on average, and 57 to 116 at p90, which comes out of every partner's window. We did not trace how much is last tries, and how much standing for marks.
 - **A change of the stretch seems to cut the open window short.** Requests now take new turns, but losses still come in a clump. So `phases_grow_for_blocks_that_miss_their_windows_and_shorten_afterwards` passes with its own seed and one of four others, as it about did before.
   The stops should move only when the clock does.
-- **`wide` without counters** had 6,252 refused with the door as it was, and 159 with none. On an overloaded slice it collapsed with none. It has not run with the door as it stands.
+- **`wide` without counters** had 6,252 refused with the door as it was, and 159 with none. On an overloaded slice it collapsed with none. With the two cures, three runs had 568 to 2,960.
 
 ## What stays
 

@@ -37,7 +37,7 @@ pub struct Policy {
     /// The places are limited once this many more ticks have shown a queue than have not.
     strained_ticks: u32,
     places_min: f32,
-    /// What a tick that shows a queue leaves of the limit.
+    /// What each further tick that shows a queue then leaves of the limit.
     shrinking: f32,
     /// A place counts for this long at least, and for twice that at most, so that idle blocks keep nobody out.
     place_life: Duration,
@@ -189,7 +189,9 @@ impl<Waiter> State<Waiter> {
         self.limit = (now < self.limited_until).then(|| {
             match self.limit {
                 None => inside,
-                Some(limit) if is_queueing => limit.min(inside) * shrinking,
+                Some(limit) if self.strained_ticks == strained_ticks => limit.min(inside) * shrinking,
+                // Windows and turns bring a short queue in every phase, however little is let in.
+                Some(limit) if is_queueing => limit,
                 Some(limit) => limit * GROWTH,
             }
             .max(places_min)
@@ -291,6 +293,27 @@ mod tests {
         assert!(burst.refused == 0 && burst.done == 747, "{burst:?}");
         assert!((0..5).all(|_| site.second(|_, present| 200 - present).refused == 0));
         assert!(site.door.has_limit());
+    }
+
+    #[test]
+    fn a_limit_that_a_stall_has_brought_is_not_kept_by_a_short_queue_in_every_phase() {
+        let (start, tick) = (Instant::now(), Policy::SITE.tick);
+        let (mut door, mut places) = (State::new(Policy::SITE, start), VecDeque::new());
+        // Ten come in each tick, and stay for ten. After the stall, two ticks in five show a queue.
+        for ticks in 1..300 {
+            let now = start + tick * ticks;
+            door.note(Stage::Leader, ticks < 25 || ticks % 5 < 2);
+            door.judge(now);
+            while let Some((_, place)) = places.pop_front_if(|(until, _)| *until <= ticks) {
+                door.give_back(place);
+            }
+            (0..10).for_each(|_| door.join_line(now, ()));
+            while let Some(((), place)) = door.next(now) {
+                assert!(place.is_some() || ticks < 150, "one is refused in tick {ticks}");
+                places.extend(place.map(|place| (ticks + 10, place)));
+            }
+        }
+        assert!(!door.has_limit());
     }
 
     #[test]

@@ -20,7 +20,7 @@ mod windows;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, Position, Tick};
+use tidemark_base::{Moment, Position, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::schema::ChangeNumber;
@@ -202,8 +202,7 @@ impl Scheduler {
             }
             None => {}
         }
-        let next_stop = env.clocks.late.as_ref().map(|late| late.next_stop(env.pending.frontier.clock(Lane::Late)));
-        self.strain.note_arrival(env.now, env.time.since(next_stop.unwrap_or(env.time)));
+        self.strain.note_arrival(env.now);
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
         if is_urgent {

@@ -21,8 +21,6 @@ use crate::context::Context;
 /// Work is queueing if the leader has had some for this long, and this many transactions have come meanwhile.
 const SPELL_MAX: Duration = Duration::from_millis(20);
 const ARRIVALS_MIN: u32 = 32;
-/// Stalls that the site makes up for leave its late clock less far behind than this.
-const OVERDUE_MAX: Duration = Duration::from_millis(200);
 /// Writers are told once it has been queueing for this much longer than it has not.
 const LASTING: Duration = Duration::from_millis(150);
 const LATELY: Duration = Duration::from_secs(1);
@@ -70,9 +68,8 @@ impl Gauge {
     }
 
     /// A spell begins with its first arrival. A leader that was stalled while it had nothing to do finds a clump, which is no queue.
-    /// But if its clock is `overdue` at its next stop, other sites are paying for its stalls, and they count.
-    pub fn note_arrival(&mut self, now: Moment, overdue: Duration) {
-        if self.arrivals == 0 && overdue <= OVERDUE_MAX {
+    pub fn note_arrival(&mut self, now: Moment) {
+        if self.arrivals == 0 {
             self.drained_at = now;
         }
         self.arrivals = self.arrivals.saturating_add(1);
@@ -157,7 +154,7 @@ mod tests {
         let mut gauge = Gauge::with_wait(Duration::MAX);
         (0..20).map(|round| Moment(round * 200_000)).any(|start| {
             gauge.note_drained(start);
-            (0..arrivals).for_each(|_| gauge.note_arrival(start, Duration::ZERO));
+            (0..arrivals).for_each(|_| gauge.note_arrival(start));
             let end = start + Duration::from_millis(busy);
             assert_eq!(gauge.is_queueing(end), arrivals >= ARRIVALS_MIN && busy >= 20);
             gauge.note_drained(end);
@@ -169,16 +166,8 @@ mod tests {
     fn a_clump_after_a_stall_is_a_queue_only_if_it_takes_long() {
         let (mut gauge, woke_at) = (Gauge::with_wait(Duration::MAX), Moment(100_000));
         gauge.note_drained(Moment(0));
-        (0..200).for_each(|_| gauge.note_arrival(woke_at, OVERDUE_MAX));
+        (0..200).for_each(|_| gauge.note_arrival(woke_at));
         assert!(!gauge.is_queueing(woke_at + SPELL_MAX / 2) && gauge.is_queueing(woke_at + SPELL_MAX));
-    }
-
-    #[test]
-    fn a_clump_after_a_stall_is_a_queue_at_once_if_the_clock_trails() {
-        let (mut gauge, woke_at) = (Gauge::with_wait(Duration::MAX), Moment(100_000));
-        gauge.note_drained(Moment(0));
-        (0..200).for_each(|_| gauge.note_arrival(woke_at, 2 * OVERDUE_MAX));
-        assert!(gauge.is_queueing(woke_at));
     }
 
     #[test]
