@@ -75,7 +75,7 @@ A trial build had a switch for each change. Four clusters ran at once on six cor
 | neither | 8 | 2 | 2 | 13 | 1,432; 304 |
 | only that a stall is no queue, unless the late clock is over 200 ms overdue | 11 | 2 | 3 | 33 | 32; 0 |
 
-**Both cures stay.** Taking them out brings back the refusals of plain bookings at a hub that only stalls. The last row may be the best of both, and is in the history, as the two commits before the one that takes them out again.
+**Both cures stay.** Taking them out brings back the refusals of plain bookings at a hub that only stalls. The last row may be the best of both, and is in the history, as `3a378993` and `85e4e791`.
 But it came after the runs at peak and at full size, which all had both cures, and it has run at neither. Time it there first.
 Runs of one build differ a hundredfold, so these few give a direction and no more. **No build passes reliably in this setting,** and the script stays open.
 
