@@ -75,7 +75,7 @@ One run each unless it says otherwise, on three cores of a machine at a load of 
 
 ## What is left
 
-[The second half](slow-is-not-lost.md) has slow ports, large messages, compression and jitter at 100 ports. After it:
+[The second half](slow-is-not-lost.md) has slow ports, large messages, compression and jitter at 100 ports. This was left after it, and [the third part](the-table-of-bad-lines.md) says where it stands now:
 
 - **Marks wait behind bulk**, since they are in the stream, and nothing slows the load. While a thin line carries a load that does not compress, its port's bookings that read the loading port are refused.
 - **Under load, a port that returns over a very long line is readable late.** At a round trip of 1.5 s, writes that need only its answer return after 6.5 s, but those that read its rows after 13 to 14 s, where 11 are the aim.

@@ -46,3 +46,26 @@ and replaced, with everything sent twice into connections that were still in slo
 
 A link that is heard again after 2.5 s now has 2 s to echo before any detour is sought or taken, and so has the whole line if all its links were out. An echo that shows no more delay than before ends that at once.
 A detour's chance also allows for the delay on its first link.
+
+That ended the handovers, but the port was still back only after 12 s, where 2 s and six round trips are under 11. **The rest was in how we dialed.** A dial's first try was patient, so its first packet was repeated through the outage.
+As we recall Linux's rule, a connection whose first packet was repeated twice begins with one segment in place of ten. That would cost three round trips, and it fits what the change gained, but we did not look at the window itself.
+Now three tries are under way at once, and each ends after 1.95 s, before its second repeat. A patient one joins them later, and yields to them.
+
+Each row is one run on `dense`, on four cores of a busy machine: down for 3 s, and back 675 ms slower each way. The times are from the return to the port's last refused booking, to about half a second.
+
+| change | back after | kept |
+| --- | --- | --- |
+| No detours on a returning line | 12.2 s | yes |
+| Also: all of a long line's first round trips go in slices, and so are compressed together | 11.8 s | yes, though that is within the noise |
+| Also: the writer goes back in its stream when the holder says that it has heard nothing for 2.5 s, and does not wait for the gap | 11.1 s | No. It is one more guess, and the next row was enough. |
+| Short tries, with the first two rows | about 10 s; 9.3 s | yes |
+
+**A second drop was far worse than the first:** not back in 15 s. The connection had been made over the long line, and kept its patience of 7 s after the line was short again. So it outlasted the next outage, and TCP
+then recovered from one segment. A leader's connections now shorten their patience when the pings show half the round trip. The second figure in the last row is such a drop.
+
+## What went wrong
+
+- Two clusters side by side on four cores made nonsense of both. In that run `verify` had one node's reads over 1 s old. Alone, it then kept every promise, in one run of three such episodes.
+  Its margin is thin: beside the longest detours, the median read was 0.6 to 0.7 s old, and two ports still had a tenth of their reads over 2 s old.
+- One trial ended its load a second after the fault, while the port was still behind. The check of the invariants that began 2 s later saw one booking go that its own terminals had not cancelled.
+  We take that for a cancellation that was still under way, but did not prove it. Every run that waited for the recovery kept the invariants.

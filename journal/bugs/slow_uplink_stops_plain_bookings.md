@@ -17,4 +17,7 @@ Local bookings would take a longer wait for every closing, or trust in the wall 
 **Looked at again,** once [silence followed the line](../slow-is-not-lost.md). An assurance could last for the round trip and half a second. But each closing at every writer would then wait that long for a slow holder, and past
 1.8 s from a round trip of 1.3 s. That spreads one port's line to all the others, so it was not built. The script gives 704 ms and five refusals, as before.
 
+**A third look** found no gap in that argument. A witness does not help, since the script has two sites and the slow one's pings are late for any. Of three promises one would have to go: a closing is seen everywhere once it is answered,
+it is answered within 1.8 s, and no wall clock is trusted. `allow_stale` gives up the first for the tables that it names. That was not tried on this script.
+
 **Test.** The script of this name, which is expected to fail.
