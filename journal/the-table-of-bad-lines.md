@@ -69,3 +69,28 @@ then recovered from one segment. A leader's connections now shorten their patien
   Its margin is thin: beside the longest detours, the median read was 0.6 to 0.7 s old, and two ports still had a tenth of their reads over 2 s old.
 - One trial ended its load a second after the fault, while the port was still behind. The check of the invariants that began 2 s later saw one booking go that its own terminals had not cancelled.
   We take that for a cancellation that was still under way, but did not prove it. Every run that waited for the recovery kept the invariants.
+- The script of [the full disk](bugs/one_full_disk_stops_site.md) passed once by hand, and then failed in CI. A new folder was marked with format 12 only every half second, so an early stop could not be withdrawn.
+
+## Where it stands
+
+[The manual](../docs/lines.md#measured) has the method, and three runs on the plain build of `0ccc6dbd`. The backlog's size is what the same return brought over a line with no limit, in one run. A port counts as back once its last
+refused booking has begun. Refusals that ended after the delay was lifted are left out, since lifting it reorders packets; the three runs had none.
+
+| target | three runs | holds |
+| --- | --- | --- |
+| A thin return takes 1.5 times what its bytes need, the line carries 1.3 times them, and the others lose under 0.5% | 1.15, 0.9 and 1.05 times; 1.10, 0.97 and 0.97; none. Three ports with 4 MB at 4 Mbit/s took 1.33, 1.26 and 1.28 times. | yes |
+| A load beside a thin line refuses under 1% | none | Yes. But marks still wait behind a load that does not compress, and nothing slows it. |
+| Back in 2 s and six round trips, which is 4.5 and 10.8 s | 2.3 to 2.6 s, and 8.8 to 9.6 s | yes |
+| Jitter: four elections among 16 ports, and a fifth more traffic | none; 11 to 13% more bytes, and 17% in the worst 10 s | yes |
+| 100 ports start unaided | [In 2.9 s on 100 machines](full-size-again.md), in one run | yes |
+| A slow port refuses under 0.5% of the others' bookings | none | yes |
+| A booking that reads nothing of it keeps its p99 | Once it is steady. Over the 12 s it was 291 to 468 ms, from 10. | **not at the onset** |
+| `status` says so, and why | each time | yes |
+
+**What stands in the way.**
+
+- When a line suddenly gains 500 ms, no echo comes for about a second, and a write needs one that is under 450 ms old from each eager peer. So it must wait or be refused, unless that promise goes. One run under `"carry"` had 405 ms too.
+- [`slow_uplink_stops_plain_bookings`](bugs/slow_uplink_stops_plain_bookings.md) and [`overloaded_site_gets_others_refused`](bugs/overloaded_site_gets_others_refused.md) are open.
+- An overloaded port refused some bookings for 8 to 14 s after its load had ended, all with `53T01`. We did not trace that.
+- Two of the three thin returns had one election in the cluster. It refused nothing elsewhere, and we did not find out where it was. An earlier run with one, on a slower build, refused 0.13%.
+- A detour is never replaced by a shorter one while it works.
