@@ -1,7 +1,7 @@
 # Checking format 12 as a whole
 
-A model that had written none of the product ran all of [tests/promises](../tests/promises/README.md) for the first time since `a5c2d1e`, and tried what nobody had: cycles, doors beside faults, referrals and the latest fixes.
-The new promises are [P196 to P205](../tests/promises/promises.md#the-rest-of-format-12).
+A model that had written none of the product ran all of [tests/promises](../tests/promises/README.md), for the first time since `a5c2d1e`. It also tried what nobody had: cycles, doors beside faults, referrals and the latest fixes.
+It then wrote the two fixes below, so those have had no independent reading. The new promises are [P196 to P206](../tests/promises/promises.md#the-rest-of-format-12).
 
 ## What was found
 
@@ -9,3 +9,40 @@ The new promises are [P196 to P205](../tests/promises/promises.md#the-rest-of-fo
 | --- | --- | --- |
 | A leader panicked when the placement changed beside blocks that waited for windows. | Both runs of `verify` with counters and `--reshape`. | [Fixed](bugs/apply_beside_windows_stops_leader.md). |
 | An answered id stayed free at its port, also with no fault. | Reading the first fix. | [Fixed](bugs/answered_id_is_free_at_its_port.md). |
+| A new row's version counted a deletion that came later. | Another's run of `verify`, among 100 ports. | [Open](bugs/new_row_starts_above_later_deletion.md), and in the README. The judge was left as strict. |
+
+## All the checks, at `a395f9a8`
+
+Three ran at a time on four cores, beside builds. Of 94, 83 passed. `long_writes` was not staged, since the machine was too busy. None lost a write or gave a wrong answer.
+
+| failed | cause |
+| --- | --- |
+| `verify_reshaped`, `verify_carried_reshaped` | The panic. Neither got as far as its final reads. |
+| `verify`, `verify_sizes`, `verify_paper` | For a few seconds, too few reads were under 1 s old. Each time syncs of 200 ms or more had just been logged at many nodes, and the last two failed within two seconds of each other. So we blame the machine's disk. Their lags were true. |
+| `stock_clients` | The scrub did not find its damage in 12 s. Its thread has a low priority, and a build had filled those cores, but the node's log was not kept. The check now says how far the scrub has got. |
+| `mixed_reshaped` | Its own error. An heir outside a group rightly refused the repeat of a write to that group, which had never committed. |
+| `roles_and_ports`, `listed_sql` | Outdated. One expected `LISTEN` and `NOWAIT` to be refused, and the other gave an option of ours to PostgreSQL. |
+| `saved_positions_minio` | `minio` was not installed. |
+
+Another model read the four changed checks, and found them as strict. CI runs none of these, which is how a panic on a plain `apply` came to last.
+
+## New checks
+
+| check | what it does | result |
+| --- | --- | --- |
+| `two_owners` | The attempts of a request go to one port, choose their owner by chance, overlap and time out. A third of them find nothing to write. | Held under both settings of `outages`, and through a handover. |
+| `floods` | 500 clients keep two ports' doors shut, beside faults and DDL. No try is repeated, so no refusal can hide behind a repeat. | Of 37,974 tries, 18,464 were refused at a door. None had an effect, and none of the locks that were sampled was kept. |
+| `together_among_many` | `together` among 20 ports on full cores. A debugger showed cycles of 22 and 25 ms at two leaders. | Held under both settings. |
+| `stops` | A node is told to stop just as another fails, and a site of one node is paused, stopped and killed. | Held. Nothing shows that a leaving member had to stand. |
+| `distant_locks` | Four ports count under one lock, with a copy, a report copy and none. One holder is cut off for 19 s. | Held. That holder got `55P03`. |
+
+By hand:
+
+- **A full disk that withdraws its stop.** `replaced_keeper_vouches_for_full_disk` ran with ten other endings: the node is stopped gracefully, killed or left running, and gets room before, after or never. It withdrew each time, and the old keeper never went on with it.
+- **Look-ups that may lapse.** 13 ways to read a row beside a catalog, such as functions, cursors and feeds, each got `40001` once the row had changed, at the owner and at a copy.
+
+## The known bugs of `9dc97aed`
+
+Every one that lost data or answered wrongly is fixed or refused, but for those that [the README](../README.md#known-issues) names. Each of those has its argument in this journal.
+One of them is no proof that a fix is impossible: [a change that waits after a rotation](bugs/rotation_keeps_change_from_site.md) needs a new protocol, which was not built.
+Of the five scripts that first showed its last bugs, four pass as they were written. The fifth can no longer stage its fault, and [its stricter successor](bugs/sealed_copy_lets_backup_outrun_open_copy.md) is in CI.
