@@ -10,6 +10,7 @@ It then wrote the two fixes below, so those have had no independent reading. The
 | A leader panicked when the placement changed beside blocks that waited for windows. | Both runs of `verify` with counters and `--reshape`. | [Fixed](bugs/apply_beside_windows_stops_leader.md). |
 | An answered id stayed free at its port, also with no fault. | Reading the first fix. | [Fixed](bugs/answered_id_is_free_at_its_port.md). |
 | A new row's version counted a deletion that came later. | Another's run of `verify`, among 100 ports. | [Open](bugs/new_row_starts_above_later_deletion.md), and in the README. The judge was left as strict. |
+| For a moment, an heir gives `42501` for its port's rows. | `two_owners_handover`, in its second run. | [Open](bugs/heir_refuses_write_at_the_switch.md). It is only a refusal. |
 
 ## All the checks, at `a395f9a8`
 
@@ -30,7 +31,7 @@ Another model read the four changed checks, and found them as strict. CI runs no
 
 | check | what it does | result |
 | --- | --- | --- |
-| `two_owners` | The attempts of a request go to one port, choose their owner by chance, overlap and time out. A third of them find nothing to write. | Held under both settings of `outages`, and through a handover. |
+| `two_owners` | The attempts of a request go to one port, choose their owner by chance, overlap and time out. A third of them find nothing to write. | Held under both settings of `outages`. Through a handover it found the last row above, and nothing took effect twice. |
 | `floods` | 500 clients keep two ports' doors shut, beside faults and DDL. No try is repeated, so no refusal can hide behind a repeat. | Of 37,974 tries, 18,464 were refused at a door. None had an effect, and none of the locks that were sampled was kept. |
 | `together_among_many` | `together` among 20 ports on full cores. A debugger showed cycles of 22 and 25 ms at two leaders. | Held under both settings. |
 | `stops` | A node is told to stop just as another fails, and a site of one node is paused, stopped and killed. | Held. Nothing shows that a leaving member had to stand. |
