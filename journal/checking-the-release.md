@@ -43,6 +43,25 @@ By hand:
 - **A full disk that withdraws its stop.** `replaced_keeper_vouches_for_full_disk` ran with ten other endings: the node is stopped gracefully, killed or left running, and gets room before, after or never. It withdrew each time, and the old keeper never went on with it.
 - **Look-ups that may lapse.** 13 ways to read a row beside a catalog, such as functions, cursors and feeds, each got `40001` once the row had changed, at the owner and at a copy.
 
+## After the last change
+
+The plain build of `0ccc6dbd` ran seven checks at a time on eight cores of a busy machine, each once. Nodes and ports were killed, paused, cut off, wiped and put on thin lines, under both settings of `outages`.
+Blocks, windows, counters, forwarded writes and triggers were in use. **No answer was wrong, and no write was lost but by the false `--lost` above.**
+
+| what | result |
+| --- | --- |
+| All 102 checks but `bench_at_peak` | 98 passed. `long_writes` was not staged. `two_owners_handover` and `pipelines` are in the first table. |
+| | `mixed_carried` failed by its own error, which is not mended. A port's DDL on another's home table was in doubt, and its repeat rightly got `42501`, which the check takes for no answer. |
+| The booking desk, with counters and exact reads: six runs, 53,531 attempts, 93 faults | One flag: a client's own lock timeout in the first 2 s, behind a fast clock, [as before](checking-format-12.md). At least 85 commits were in windows, which is few. |
+| The replay test with guests: one lane, two, and `"carry"` | No anomaly in 82,416 transactions. |
+| `together` with thin lines and empty disks, and four of the checks under `"carry"` too | Held. |
+| `tests/upgrade/from` the real `9dc97aed`, and the ten endings of a full disk | Held. |
+| Planted errors | All were caught: the controls of 16 checks, nine in the desk's record, three in that of `verify`, and a write behind the replay test's back. |
+
+One change came after that, to mark the folder's format before a graceful stop. On `4bdf2e4d`, these passed: `verify` and `together` under both settings, `verify_forwarded`, `stops`, `rolling_restart`, `disk_faults`, and two of those endings.
+
+**Not tried:** `bench_at_peak`, so every load here was light, but for `floods`. Nor `verify --forward` under `"carry"`, since those flags exclude each other. The checks that have no control, such as `mixed` and `stops`, were given no planted error.
+
 ## The known bugs of `9dc97aed`
 
 Every one that lost data or answered wrongly is fixed or refused, but for those that [the README](../README.md#known-issues) names. Each of those has its argument in this journal.
