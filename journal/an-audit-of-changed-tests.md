@@ -1,7 +1,7 @@
-# An audit of changed tests, and a long search of seeds
+# An audit of changed tests
 
 **The problem.** Several tests and checks had been edited since `9dc97aed` by whoever had made them fail, and only about 2,000 new seeds had run on that code.
-A model that had written none of it read each edit, and planted the fault where it could. The figures are of `a395f9a8` unless they name another commit.
+A model that had written none of it read each edit, and planted the fault where it could. The figures are of `a395f9a8` unless they name another commit. The seeds have [a page of their own](seeds-of-format-12.md).
 
 ## Verdicts
 
@@ -19,6 +19,10 @@ A model that had written none of it read each edit, and planted the fault where 
 | Three scripts try up to 24 delays until they are staged. | Read. | As strict: the sound code must pass where the mistake is caught. |
 | 230 changed scripts in `tests/defects` and `tests/promises`. | Their syntax trees were compared, without the mechanical changes. 75 still differed, and were read. | No limit, timing or seed was loosened. Expected outcomes changed only with documented behaviour. Three scripts went with what they tested: places by `seq`, and ids that are set apart. |
 | `mixed.py` takes an heir's `42501` on a group's rows for a refusal. | Read. | As strict. It is still judged against the history. |
+| `roles_and_ports.py`, `listed_sql.py`, `stock_clients.py`, `together.py`, `answered_id_is_free_at_its_port`. | Read. | As strict, or stricter. |
+| `apply_beside_windows_stops_leader` lets a block find no row (`fea0b636`). | Read. | Slightly lax: such a block counts as a booking, also after the changes. A dead leader is still caught. |
+
+The auditor changed two checks itself, [for the seeds](seeds-of-format-12.md#mended): `55T06` for overlapping attempts, and the model of orphans. This page is no independent check of those.
 
 ## The check of amplification compared a fault with itself
 
