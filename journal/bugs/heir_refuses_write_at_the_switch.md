@@ -7,4 +7,4 @@ Nothing is written, the request id stays as it was, and a repeat is answered rig
 
 **Why it is open.** It was found after the last change to the release. `not_owned` should give `55T02` if the site is itself the writer of that port's rows.
 
-**Test.** `tests/promises/two_owners.py handover=1 seconds=9 clients=15 faults=` showed it in six runs of six, once or twice in each. It has no script in CI.
+**Test.** `heir_refuses_write_at_the_switch`, which is expected to fail. `two_owners_handover` found it.
