@@ -11,7 +11,7 @@ It then wrote the two fixes below, so those have had no independent reading. The
 | An answered id stayed free at its port, also with no fault. | Reading the first fix. | [Fixed](bugs/answered_id_is_free_at_its_port.md). |
 | A new row's version counted a deletion that came later. | Another's run of `verify`, among 100 ports. | [Open](bugs/new_row_starts_above_later_deletion.md), and in the README. The judge was left as strict. |
 | For a moment, an heir gives `42501` for its port's rows. | `two_owners_handover`, in its second run. | [Open](bugs/heir_refuses_write_at_the_switch.md). It is only a refusal. |
-| `retire --lost` gave up a running port, since the only other site was restarting. | `pipelines`, which gives that flag for live ports too. | [Open](bugs/running_port_is_given_up_while_others_restart.md), and in the README. |
+| `retire --lost` gave up a running port, since the only other site was restarting. | `pipelines`, which gives that flag for live ports too. | [Fixed](bugs/running_port_is_given_up_while_others_restart.md). |
 
 ## All the checks, at `a395f9a8`
 

@@ -1,11 +1,11 @@
-# `retire --lost` gives up a running port while the other sites have no leader (open)
+# `retire --lost` gave up a running port while the other sites had no leader
 
-**How it showed.** `pipelines` retires live ports beside faults, and the scripts' helper always adds `--lost`. In one run the only other site was killed as a whole at about the moment that B's retirement began.
+**How it showed.** `pipelines` retires live ports beside faults, and always adds `--lost`. In one run the only other site was killed as a whole at about the moment that B's retirement began.
 B was retired as lost although it had been running, and a row that had no copy was gone. The heir called B's rows incomplete, and refused writes to them.
 
-**Cause, by reading.** `find_silent` asks only the other sites' leaders whom they hear, for 3 s. With no leader among them, nobody hears the port. It never asks the port's own nodes.
+**Cause.** `find_silent` asks the other sites' leaders whom they hear, for 3 s. With no leader among them, nobody heard the port, and that counted as its silence.
 
-**Why it is open.** `--lost` is the operator's word that the port has stopped, and here that was false. Without the flag the command refuses. But it could have known better: it should count only time in which the others have leaders,
-and refuse while the port itself answers. It was found after the last change to the release.
+**Fix.** The watch begins again whenever no other site has a leader. After 15 s without one, the command refuses, and has changed nothing.
+A port that runs but reaches no other site [is still given up](../../README.md#known-issues) on the operator's word.
 
-**Test.** It has no script. `pipelines` should not give that word for a live port, and can fail like this until it is changed.
+**Test.** `tests/defects/placement/running_port_is_given_up_while_others_restart.py`. It lost the row in two runs of two before the fix.

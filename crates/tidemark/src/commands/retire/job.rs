@@ -337,7 +337,7 @@ impl Job {
         let silence = async {
             while find_silent(&outlook.survivors, self.heirs.keys().cloned().collect(), HANDOVER_PATIENCE)
                 .await
-                .is_empty()
+                .is_ok_and(|silent| silent.is_empty())
             {}
         };
         let needs_site = matches!(outlook.step, Some(RetirementStep::HandOver | RetirementStep::Remove));

@@ -43,6 +43,8 @@ use crate::survey::Roster;
 const WATCHED_FOR: Duration = Duration::from_secs(3);
 /// By then the pings that a site sent before it died have arrived, and no longer count as recent.
 const ECHOES_FOR: Duration = Duration::from_millis(1500);
+/// How long a watch waits for any other site to have a leader.
+const LEADERLESS_MAX: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -169,7 +171,7 @@ async fn sort_out(folder: &Folder, heirs: Heirs) -> anyhow::Result<(Heirs, Heirs
     let is_needed =
         |site| !placement.is_retired(site) || is_at_switch || placement.spec().loss.is_some() || heirs.len() > 1;
     let watched = heirs.keys().filter(|name| placement.site_named(name).is_some_and(is_needed));
-    let silent = find_silent(&others, watched.cloned().collect(), WATCHED_FOR).await;
+    let silent = find_silent(&others, watched.cloned().collect(), WATCHED_FOR).await?;
     let is_sealed = |name: &str| placement.spec().losses().any(|loss| placement.site_name(loss.site) == name);
     let (lost, live) = heirs.clone().into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site));
     let cluster = folder.roster()?.cluster;
@@ -179,11 +181,24 @@ async fn sort_out(folder: &Folder, heirs: Heirs) -> anyhow::Result<(Heirs, Heirs
     Ok((lost, live))
 }
 
-/// Those of `sites` that no leader of `others` hears from for as long as `patience`.
-async fn find_silent(others: &Roster, mut sites: BTreeSet<String>, patience: Duration) -> BTreeSet<String> {
-    let (start, mut heard_at) = (Instant::now(), Instant::now());
+/// Those of `sites` that no leader of `others` hears from for as long as `patience`. With no leader there is nobody to listen, so
+/// the watch then begins again.
+async fn find_silent(
+    others: &Roster,
+    mut sites: BTreeSet<String>,
+    patience: Duration,
+) -> anyhow::Result<BTreeSet<String>> {
+    let start = Instant::now();
+    let (mut heard_at, mut led_at) = (start, start);
     while !sites.is_empty() && heard_at.elapsed() < patience {
         let leaders = leaders(others.members.iter()).await;
+        if leaders.is_empty() {
+            let names = list(sites.iter());
+            ensure!(led_at.elapsed() < LEADERLESS_MAX, "no other site has a leader to say whether {names} still runs");
+            heard_at = Instant::now();
+        } else {
+            led_at = Instant::now();
+        }
         let is_heard = |site: &String| leaders.iter().any(|(_, it)| it.core.placement.sites_heard.contains(site));
         if start.elapsed() > ECHOES_FOR {
             sites.retain(|site| !is_heard(site));
@@ -192,7 +207,7 @@ async fn find_silent(others: &Roster, mut sites: BTreeSet<String>, patience: Dur
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    sites
+    Ok(sites)
 }
 
 fn list<'a>(names: impl Iterator<Item = &'a String>) -> String {
