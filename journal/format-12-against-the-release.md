@@ -3,14 +3,14 @@
 **The question.** Is `0ccc6dbd` better or worse than the release `9dc97aed`, in each style and on 100 ports? This has every run. The manual's [figures](../docs/performance.md) come from it.
 
 **Two styles are worse, and neither was traced.** `mixed` has a higher p99 in all three pairs, and takes 4 to 6% more CPU. Beside `wide`, cancellations are slower, and over 1% of them were refused in two runs.
-Of the targets for time and CPU, only those of `wide --counters` and `mixed`'s median are met.
+Of the targets for a booking's time and for CPU, only those of `wide --counters` and `mixed`'s median are met.
 
 The plain builds ran in turn, the release first, each with its own `bench`, on one machine with 32 cores. Runs are of 6 s after 6, and times are in ms. The invariants held in all.
 *Lost* is the core-seconds that the host withheld. No run was repeated or left out.
 
 ## `dense`
 
-No run lost more than 1. About 42,000 bookings are offered at 25,000 a second, and 25,000 at 15,000. "Refused" includes those that never ended.
+Each run lost under 2. About 42,000 bookings are offered at 25,000 a second, and 25,000 at 15,000. "Refused" includes those that never ended.
 
 | style | build | booking p50/p99 | bookings refused | all refused | cancellations' p99 | replans' p99 | CPU, µs |
 | --- | --- | --- | --- | --- | --- | --- | --- |
