@@ -22,7 +22,7 @@ A model that had written none of it read each edit, and planted the fault where 
 | `roles_and_ports.py`, `listed_sql.py`, `stock_clients.py`, `together.py`, `answered_id_is_free_at_its_port`. | Read. | As strict, or stricter. |
 | `apply_beside_windows_stops_leader` lets a block find no row (`fea0b636`). | Read. | Slightly lax: such a block counts as a booking, also after the changes. A dead leader is still caught. |
 
-The auditor changed two checks itself, [for the seeds](seeds-of-format-12.md#mended): `55T06` for overlapping attempts, and the model of orphans. This page is no independent check of those.
+The auditor changed two checks itself, [for the seeds](seeds-of-format-12.md#mended): `55T06` for overlapping attempts, and the model of orphans. Another model read both, and found that each excuses only the case that it names.
 
 ## The check of amplification compared a fault with itself
 

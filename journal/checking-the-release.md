@@ -1,7 +1,7 @@
 # Checking format 12 as a whole
 
 A model that had written none of the product ran all of [tests/promises](../tests/promises/README.md), for the first time since `a5c2d1e`. It also tried what nobody had: cycles, doors beside faults, referrals and the latest fixes.
-It then wrote the two fixes below, so those have had no independent reading. The new promises are [P196 to P206](../tests/promises/promises.md#the-rest-of-format-12).
+It then wrote the two fixes below, which another model has read. The new promises are [P196 to P206](../tests/promises/promises.md#the-rest-of-format-12).
 
 ## What was found
 
@@ -11,7 +11,7 @@ It then wrote the two fixes below, so those have had no independent reading. The
 | An answered id stayed free at its port, also with no fault. | Reading the first fix. | [Fixed](bugs/answered_id_is_free_at_its_port.md). |
 | A new row's version counted a deletion that came later. | Another's run of `verify`, among 100 ports. | [Open](bugs/new_row_starts_above_later_deletion.md), and in the README. The judge was left as strict. |
 | For a moment, an heir gives `42501` for its port's rows. | `two_owners_handover`, in its second run. | [Open](bugs/heir_refuses_write_at_the_switch.md). It is only a refusal. |
-| `retire --lost` gave up a running port, since the only other site was restarting. | `pipelines`, which gives that flag for live ports too. | [Fixed](bugs/running_port_is_given_up_while_others_restart.md). |
+| `retire --lost` gave up a running port, since the only other site was restarting. | `pipelines`, which gives that flag for live ports too. | [Partly fixed](bugs/running_port_is_given_up_while_others_restart.md), and in the README. |
 
 ## All the checks, at `a395f9a8`
 
@@ -61,6 +61,13 @@ Blocks, windows, counters, forwarded writes and triggers were in use. **No answe
 One change came after that, to mark the folder's format before a graceful stop. On `4bdf2e4d`, these passed: `verify` and `together` under both settings, `verify_forwarded`, `stops`, `rolling_restart`, `disk_faults`, and two of those endings.
 
 **Not tried:** `bench_at_peak`, so every load here was light, but for `floods`. Nor `verify --forward` under `"carry"`, since those flags exclude each other. The checks that have no control, such as `mixed` and `stops`, were given no planted error.
+
+## The last commit
+
+`b07c0c0c` changed `retire`, and the full test passed on it from a fresh clone, with the stored data of every earlier format. A second model then read the last four fixes, and ran a debug build.
+`pipelines`, `lost_ports`, `retire_and_apply`, `verify` and `verify_reshaped` passed. **It broke the fix of `retire` in four ways, and found [a wrong answer](bugs/overlapping_attempt_is_told_sold_out.md) with `two_owners`.** Both are open.
+
+From a fresh clone, `./run demo` built and ended its tour in about five minutes, and the README's four ports took their row. The plain build of `4bdf2e4d` was upgraded to from the real `9dc97aed` under load, and its package served outside the checkout.
 
 ## The known bugs of `9dc97aed`
 
