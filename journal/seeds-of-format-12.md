@@ -1,9 +1,9 @@
 # New seeds on format 12
 
-**The aim** was 20,000 new seeds with bad lines and 20,000 of the other kinds, all on the last code. **Half of that ran,** since the machine was shared: 9,620 and 9,750 at `0ccc6dbd`.
+**The aim** was 20,000 new seeds with bad lines and 20,000 of the other kinds, all on the last code. **The first ran, and 17,550 of the second.** Of those, 9,620 and 9,750 were at `0ccc6dbd`, and [the rest](#at-the-last-commit) at `b07c0c0c`.
 Later commits change nothing that the simulator runs. Another 24,874 ran in the hour before, on five commits from `a395f9a8` to `9543d4ef`.
 
-Of all 45,204, 29 failed. **None lost a write or broke the serial order.** To see one again, run `simulate FLAGS --seed N --trace debug` at its commit.
+Of the 45,204 in this table, 29 failed. **None lost a write or broke the serial order.** To see one again, run `simulate FLAGS --seed N --trace debug` at its commit.
 
 | kind | before: seeds | failed | at `0ccc6dbd`: seeds | failed |
 | --- | --- | --- | --- | --- |
@@ -59,3 +59,8 @@ which holds up their early writers for a lead. That was not tried.
 | `--mixed` 1100185012, `--mixed --unique` 1100200212 | `4e4dea7e` | The same complaint, the second as a paused leader resumed. Their entries were not opened. |
 | `--carry` 1100142608 | `4e4dea7e` | After a minute with no fault, two standing fences trailed the time by 61 ms. **Not traced.** |
 | `--disks` 1100237284 | `9543d4ef` | One more holder that never catches up, with [the same tiny packets](last-seeds.md). |
+
+## At the last commit
+
+A release build of `b07c0c0c` ran 10,400 more with `--lines`, from 1500000000, and all passed. So did 1,200 each of the plain kind, `--carry`, `--counters` and `--forward`, and 600 each of `--retire`, `--even`, `--upgrade` and `--mixed`.
+One of 600 with `--reshape` failed. In 1600060048 a refusal took 6.36 s, with a limit of 6. **It is not traced.**
