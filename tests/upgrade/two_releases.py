@@ -58,14 +58,14 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
 
     install(NEXT, NODES[:4])
     code, text = run(NEXT, "upgrade")
-    expect(code and "C-3 does not know format 13" in text, f"beside older nodes: {text}")
+    expect(code and "C-3 does not know format 14" in text, f"beside older nodes: {text}")
     expect("`tidemark upgrade` finishes it" in run(THIS, "status")[1], "status is silent about the upgrade")
     sql(connect(sites["B"]), "CREATE INDEX ON ledger (owner, seen)")
     for kind in "wipe", "pause", "cut", "kill-site":
         print(strike(folder, kinds=[kind]), flush=True)
         fault(folder, "kill", name := random.choice(NODES)), fault(folder, "wipe", name), start(name, NEXT)
     install(THIS, [name])
-    expect(comes_true(lambda: marks() == {12}) and not any(map(counts, NODES)), "the new format was used too soon")
+    expect(comes_true(lambda: marks() == {13}) and not any(map(counts, NODES)), "the new format was used too soon")
 
     install(NEXT)
     fault(folder, "kill", "C")
@@ -73,21 +73,21 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     expect(code and "no answer from C-1" in text, f"with a port away: {text}")
     expect(run(NEXT, "upgrade", "--without", "C", "--dry-run")[1].startswith("The cluster is ready"), "it is not ready")
     code, text = run(NEXT, "upgrade", "--without", "C")
-    expect(not code and "is now in format 13" in text, f"without that port: {text}")
+    expect(not code and "is now in format 14" in text, f"without that port: {text}")
     run(THIS, "fault", "start", "C")
     expect(comes_true(lambda: "upgrade this node" in log("C-1")), "the older program is not told why it is shut out")
     fault(folder, "kill", "C"), start("C", NEXT)
-    expect(comes_true(lambda: marks() == {13} and all(map(counts, NODES))), "the new format is not used")
+    expect(comes_true(lambda: marks() == {14} and all(map(counts, NODES))), "the new format is not used")
     expect("nothing to do" in run(NEXT, "upgrade")[1], "it is not over")
 
     stop("B-1"), run(THIS, "fault", "start", "B-1")
-    expect(comes_true(lambda: "has data in format 13" in log("B-1")), "the older program took the folder")
+    expect(comes_true(lambda: "has data in format 14" in log("B-1")), "the older program took the folder")
     # As if power had failed before the folder was marked.
-    text = identity("B-1").read_text().rpartition("\ncrc32")[0].replace('"format": 13', '"format": 12')
+    text = identity("B-1").read_text().rpartition("\ncrc32")[0].replace('"format": 14', '"format": 13')
     identity("B-1").write_text(f"{text}\ncrc32 {zlib.crc32(text.encode()):08x}\n")
     run(THIS, "fault", "start", "B-1")
     expect(
-        comes_true(lambda: re.search("has been upgraded to format 13|upgrade this node", log("B-1"))), "the older program went on"
+        comes_true(lambda: re.search("has been upgraded to format 14|upgrade this node", log("B-1"))), "the older program went on"
     )
     fault(folder, "kill", "B-1"), start("B-1", NEXT)
 

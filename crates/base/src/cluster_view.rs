@@ -45,7 +45,7 @@ pub trait ClusterView {
         crate::Formats::KNOWN.newest
     }
 
-    /// When `tidemark upgrade` brought this site into format 12, if it did.
+    /// When `tidemark upgrade` first ran since this site was in a format before 12, if it ever was. The last tick if that is still to come.
     fn upgraded_at(&self) -> Option<crate::Tick> {
         None
     }

@@ -24,18 +24,21 @@ impl Format {
     /// That of the release 9dc97aed.
     pub const ELEVEN: Self = Self(11);
 
-    /// The last real one. A new cluster begins in it.
+    /// That of the release d35c3701.
     pub const TWELVE: Self = Self(12);
 
+    /// The last real one. A new cluster begins in it.
+    pub const THIRTEEN: Self = Self(13);
+
     /// A made-up next format, with a log event and a stored field of its own. Only `tests/upgrade/run` builds it.
-    pub const REHEARSAL: Self = Self(13);
+    pub const REHEARSAL: Self = Self(14);
 }
 
 impl Formats {
     /// This program's.
     pub const KNOWN: Self = Self {
-        oldest: Format::ELEVEN,
-        newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format::TWELVE },
+        oldest: Format::TWELVE,
+        newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format::THIRTEEN },
     };
 }
 

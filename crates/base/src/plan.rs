@@ -6,7 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, LayoutId, NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
+use crate::{LayoutId, NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
 
 const DESTINATIONS_IN_TOUCH_MAX: usize = 8;
 
@@ -72,18 +72,17 @@ impl Plan {
         !declared.is_empty() && self.placement.layout_name(table).is_some_and(|name| declared.contains(name))
     }
 
-    /// Whether nobody waits for the table's freshness. In format 11, `late_tables` waives that too.
-    pub fn waives(&self, table: LayoutId, format: Format) -> bool {
-        self.waived_names(format).any(|name| self.placement.layout_name(table) == Some(name))
+    /// Whether nobody waits for the table's freshness.
+    pub fn waives(&self, table: LayoutId) -> bool {
+        self.waived_names().any(|name| self.placement.layout_name(table) == Some(name))
     }
 
-    pub fn waived_tables(&self, format: Format) -> BTreeSet<LayoutId> {
-        self.waived_names(format).map(|name| self.placement.layout(name)).collect()
+    pub fn waived_tables(&self) -> BTreeSet<LayoutId> {
+        self.waived_names().map(|name| self.placement.layout(name)).collect()
     }
 
-    fn waived_names(&self, format: Format) -> impl Iterator<Item = &str> {
-        let hinted = self.settings.late_tables.iter().filter(move |_| format < Format::TWELVE);
-        self.settings.allow_stale.iter().flatten().chain(hinted).map(String::as_str)
+    fn waived_names(&self) -> impl Iterator<Item = &str> {
+        self.settings.allow_stale.iter().flatten().map(String::as_str)
     }
 
     pub fn round_trip(&self, from: SiteId, to: SiteId) -> Duration {

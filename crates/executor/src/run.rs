@@ -1,7 +1,7 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use bytes::Bytes;
-use tidemark_base::{Access, Format, Fragment, Stop};
+use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed};
 use tidemark_sql::{
     Caller, Draws, Engine, Error, Grantee, Group, Guesses, Notice, Portion, Rights, Severity, Shortfall, Tag,
@@ -380,7 +380,7 @@ impl Run<'_> {
             unused_locks,
             watched_as: (locks_rows && rows_max.is_some()).then_some(call_number),
             changed_rows,
-            may_be_verbatim: self.is_on_snapshot && access.format() >= Format::TWELVE,
+            may_be_verbatim: self.is_on_snapshot,
             rows_written: None,
             guesses: None,
             taken: draws.claiming.take_taken(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidemark_base::{Format, Position, SiteId, Workload};
+use tidemark_base::{Position, SiteId, Workload};
 use tidemark_core::ReadRequest;
 use tidemark_executor::Call;
 use tidemark_sql::{Demand, Shortfall};
@@ -53,14 +53,8 @@ pub struct Memory {
 
 impl Trips {
     /// None if the site forwards nothing, and this connection never has.
-    pub fn recall(
-        &self,
-        Location { plan, site }: &Location,
-        format: impl FnOnce() -> Option<Format>,
-        node: &Forwarded,
-    ) -> Option<Box<Memory>> {
-        let may_forward = plan.forwards_writes(*site) && format().is_none_or(|it| it >= Format::TWELVE);
-        (may_forward || !self.last_writes.is_empty()).then(|| {
+    pub fn recall(&self, Location { plan, site }: &Location, node: &Forwarded) -> Option<Box<Memory>> {
+        (plan.forwards_writes(*site) || !self.last_writes.is_empty()).then(|| {
             let (own, of_node) = (self.last_writes.clone(), node.last_writes.lock().clone());
             Box::new(Memory { own, of_node, scouts: self.writes_to_scout > 0, rehearses: self.losses % 3 != 2 })
         })

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Format, Moment, Position};
+use tidemark_base::{Moment, Position};
 use tidemark_core::{Refusal, View};
 use tidemark_executor::{Answer, Statement};
 use tidemark_sql::Tag;
@@ -119,7 +119,7 @@ impl Retries {
     /// The open block is about to commit.
     pub fn learn_from(&self, transaction: &Transaction, view: &View, forecast: &Forecast, now: Moment) {
         let Some(kind) = self.open.as_ref().and_then(|open| open.writer_kind) else { return };
-        match transaction.lesson(view).filter(|_| view.format() >= Format::TWELVE) {
+        match transaction.lesson(view) {
             Some(lesson) => forecast.habits.learn(kind, &lesson, now),
             None => forecast.habits.note_needless(kind),
         }

@@ -154,8 +154,7 @@ impl<H: Host> Runner<H> {
         transaction.stay_after(self.locks.last_taken_at());
         if !transaction.has_answered() {
             self.has_inherited_place = std::mem::take(&mut self.keeps_place);
-            let format = || self.host.view().map(|view| view.format());
-            transaction.route.memory = self.trips.recall(&self.location, format, &self.shared.forwarded);
+            transaction.route.memory = self.trips.recall(&self.location, &self.shared.forwarded);
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
         if ending == Ending::Commit
@@ -575,9 +574,9 @@ impl<H: Host> Runner<H> {
     pub fn explain_refusal(&self, refusal: &Refusal) -> SqlError {
         self.host.record(Metric::Refused(refusal));
         let (plan, site, table) = (self.plan(), self.location.site, |fragment| self.table_name(fragment));
-        match (refusal, self.host.view()) {
-            (&Refusal::Stopped(Stop::NotOwned(fragment)), Some(view)) if fragment.is_users() => {
-                errors::not_owned(fragment, &self.location.plan, site, view.format(), table)
+        match refusal {
+            &Refusal::Stopped(Stop::NotOwned(fragment)) if fragment.is_users() => {
+                errors::not_owned(fragment, &self.location.plan, site, table)
             }
             _ => errors::refused(refusal, &plan.placement, site, table),
         }

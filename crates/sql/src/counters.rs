@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Access, Detail, Format, Summary, adapter};
+use tidemark_base::{Access, Detail, Summary, adapter};
 use tidemark_value::{Cast, Type, Value};
 
 use crate::catalog::{Table, full_name, identifiers, quoted, split_name};
@@ -96,9 +96,7 @@ pub fn parse(setting: &str, value: &str) -> Checked<String> {
 #[inline]
 pub fn of_table(setting: &str, value: &str, table: &Table, access: &mut dyn Access) -> Result<SmallVec<[Counter; 1]>> {
     match table.limits.named.get() {
-        Some((known, counters)) if **known == *value && access.format() >= Format::TWELVE => {
-            Ok(SmallVec::from_slice(counters))
-        }
+        Some((known, counters)) if **known == *value => Ok(SmallVec::from_slice(counters)),
         _ => find_in_table(setting, value, table, access),
     }
 }
@@ -110,7 +108,7 @@ fn find_in_table(setting: &str, value: &str, table: &Table, access: &mut dyn Acc
         let (name, bound) = item.split_once(':').map_or((item, None), |(name, bound)| (name, bound.parse().ok()));
         let name = if name.contains('"') { Cow::Owned(name.replace('"', "")) } else { Cow::Borrowed(name) };
         if let Some((_, column)) = name.rsplit_once('.').filter(|(named, _)| *named == table.name) {
-            counters.push(Counter::new(table, eligible_column(setting, table, column, access)?, bound, access)?);
+            counters.push(Counter::new(table, eligible_column(setting, table, column)?, bound, access)?);
         }
     }
     if value.len() <= KEPT_SETTING_BYTES_MAX {
@@ -130,11 +128,7 @@ pub fn has_limit(table: &Table, column: usize, access: &mut dyn Access) -> Resul
     Ok(Limits::of(table, access)?.iter().any(|limit| limit.column == column))
 }
 
-fn eligible_column(setting: &str, table: &Table, name: &str, access: &dyn Access) -> Checked<usize> {
-    if access.format() < Format::TWELVE {
-        let hint = "Run `tidemark upgrade` once every node has this release.";
-        return Err(unsupported(format!("{setting} before format 12"), hint));
-    }
+fn eligible_column(setting: &str, table: &Table, name: &str) -> Checked<usize> {
     let Some((column, _)) = table.visible_columns().find(|(_, column)| column.name == name) else {
         let message =
             format!("column \"{name}\" of relation \"{}\", which {setting} names, does not exist", table.name);

@@ -1,6 +1,6 @@
 //! What a [`Scope`] covers at this site, and the errors for what lies outside it. docs/scope.md has the rules.
 
-use tidemark_base::{Access, Format, Fragment, OwnerId, Scope, SiteId};
+use tidemark_base::{Access, Fragment, OwnerId, Scope, SiteId};
 use tidemark_value::ChangedSettings;
 
 use crate::catalog::Table;
@@ -63,7 +63,7 @@ pub fn keeper_of_locks(scope: Scope, access: &dyn Access) -> Checked<Option<Site
     let keeper = access.keeper_of_locks().ok_or_else(locks_are_moving)?.site;
     let owner = placement.owner_of(keeper);
     if keeper == client || access.destination(Fragment::private(owner)) == Some(keeper) {
-        return Ok(Some(keeper).filter(|_| access.format() >= Format::TWELVE));
+        return Ok(Some(keeper));
     }
     let [here, keeper] = [client, keeper].map(|site| placement.site_name(site));
     let message = format!("advisory locks for the whole cluster are taken at {keeper}, and this is {here}");

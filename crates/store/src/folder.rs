@@ -94,9 +94,7 @@ impl DataFolder {
         }
 
         let log = DiskLog::open(&path.join(LOG), budget.segment_bytes, lock.clone())?;
-        if format >= Format::TWELVE {
-            log.forget_withdrawn_stop();
-        }
+        log.forget_withdrawn_stop();
         if generation == 0 {
             return Err(OpenError::Store(corrupt(path, "has lost its store")));
         }
@@ -221,11 +219,9 @@ impl DataFolder {
         Ok(())
     }
 
-    /// Takes back the last graceful stop, durably and without needing room. Says whether it could: a program that knows only an
-    /// earlier format would not notice.
-    pub fn withdraw_stop(&self) -> Result<bool, DiskError> {
-        let is_known = self.format() >= Format::TWELVE;
-        if is_known { self.log.withdraw_stop().map(|()| true) } else { Ok(false) }
+    /// Takes back the last graceful stop, durably and without needing room.
+    pub fn withdraw_stop(&self) -> Result<(), DiskError> {
+        self.log.withdraw_stop()
     }
 
     /// Makes every later `open` report corruption, for damage that is found while running.

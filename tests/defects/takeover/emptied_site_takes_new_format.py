@@ -2,7 +2,7 @@
 
 Class: promise
 Promise: docs/upgrading.md: a release "stores and sends nothing newer until you say so".
-Right outcome: a new cluster begins in format 12, and an emptied site that has heard from nobody stays in format 11.
+Right outcome: a new cluster begins in format 13, and an emptied site that has heard from nobody stays in format 12.
 """
 
 import glob
@@ -29,4 +29,4 @@ with Deployed(BIN, CLUSTER + '[settings]\nadmin_sites = ["A", "B"]\n') as it:
     while "the site has no data" not in it.run("status").stdout:
         time.sleep(0.2)
     emptied = formats()
-    verdict((first, emptied) != (["12", "12"], ["11"]), f"the cluster began in {first}, and the emptied site in {emptied}")
+    verdict((first, emptied) != (["13", "13"], ["12"]), f"the cluster began in {first}, and the emptied site in {emptied}")

@@ -222,7 +222,6 @@ impl Detours {
     pub fn lead(
         &mut self,
         now: Moment,
-        format: Format,
         (touches, measured): (impl FnOnce() -> Vec<Touch>, impl Fn(SiteId) -> Option<Duration>),
         outputs: &mut Vec<Output>,
     ) -> Vec<SiteId> {
@@ -256,8 +255,7 @@ impl Detours {
             link.note_gaps(now, touch, self.context.tuning.timeouts.usual_quiet());
         }
         self.spare_returning_links(now, &touches);
-        let changed =
-            touches.iter().filter(|touch| self.review(now, format, touch, outputs)).map(|touch| touch.site).collect();
+        let changed = touches.iter().filter(|touch| self.review(now, touch, outputs)).map(|touch| touch.site).collect();
         self.probe(now, &touches, outputs);
         if self.context.has_many_sites()
             && self.links.values().all(|link| link.detour.is_none() && link.offer.is_none())
@@ -333,7 +331,7 @@ impl Detours {
     }
 
     /// Returns whether it has taken a new detour.
-    fn review(&mut self, now: Moment, format: Format, touch: &Touch, outputs: &mut Vec<Output>) -> bool {
+    fn review(&mut self, now: Moment, touch: &Touch, outputs: &mut Vec<Output>) -> bool {
         let first_relay = self.links.get(&touch.site).and_then(|link| Some(link.detour.as_ref()?.0[1].site));
         let relays_excess = first_relay.and_then(|site| self.links.get(&site)).map_or(Duration::ZERO, |it| it.excess);
         let Some(link) = self.links.get_mut(&touch.site) else { return false };
@@ -366,8 +364,7 @@ impl Detours {
         {
             link.probed_at = now;
             // An introduction is ten times the size of the rest, and a connection needs none.
-            let introduction = if format >= Format::TWELVE { Bytes::new() } else { introduction(&self.context) };
-            outputs.push(send(vec![self.node, way[way.len() - 1]], Cargo::Probe(introduction)));
+            outputs.push(send(vec![self.node, way[way.len() - 1]], Cargo::Probe(Bytes::new())));
         }
         false
     }

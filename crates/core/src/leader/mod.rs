@@ -309,9 +309,9 @@ impl Leader {
 
     /// Every node that reads `writer`'s rows needs to know it.
     fn log_time_lead(&mut self, writer: SiteId) {
-        let (inbox, format) = (self.pending.frontier.inbox(writer), self.pending.frontier.changes.course.format);
+        let inbox = self.pending.frontier.inbox(writer);
         let lead = self.contacts.new_time_lead(writer, inbox.time_lead.unwrap_or_default());
-        if let Some(lead) = lead.filter(|_| inbox.stream_id.is_some() && format >= tidemark_base::Format::TWELVE) {
+        if let Some(lead) = lead.filter(|_| inbox.stream_id.is_some()) {
             self.pending.record(Event::TimeLead(writer, lead));
         }
     }
@@ -731,7 +731,6 @@ fn may_forget_us(context: &Context, ping: &Ping) -> bool {
     context.placement().is_joining(context.site) && change(ping.placement.step) < change(context.step())
 }
 
-/// Without certificates a key would keep nobody out, since anyone can pass for a member.
 /// The migration of a site that an earlier release has left in a format that this program does not work in. It is one entry of the log,
 /// so all members replay what comes before it in the old format, and a kill leaves it done or undone.
 ///
@@ -745,6 +744,7 @@ fn leave_earlier_format(context: &Context, pending: &mut Pending) {
     }
 }
 
+/// Without certificates a key would keep nobody out, since anyone can pass for a member.
 fn key_stream(context: &Context, pending: &mut Pending, is_from_start: bool) {
     if let Some((_, notary)) = &context.notary {
         pending.record(Event::KeyStream { key: tidemark_wire::stream::StreamKey(notary.draw_key()), is_from_start });

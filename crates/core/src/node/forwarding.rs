@@ -1,6 +1,6 @@
 //! Joins the two ends of [forwarding](crate::forwarding) to the node, and has it pass on the letters of its site's other nodes.
 
-use tidemark_base::{Format, Moment, NodeId, SiteId, Stop};
+use tidemark_base::{Moment, NodeId, SiteId, Stop};
 use tidemark_wire::forwarding::ForwardingMessage;
 use tidemark_wire::message::Body;
 
@@ -10,7 +10,7 @@ use crate::{ForwardingStatus, Output, Refusal, Request, Ticket};
 
 impl Node {
     pub(super) fn forward(&mut self, now: Moment, ticket: Ticket, site: SiteId, request: Request) {
-        if self.format() < Format::TWELVE || site == self.id.site {
+        if site == self.id.site {
             self.outbox.push(refuse(ticket, Refusal::NotAccepted));
         } else if !self.context.placement().has_site(site) {
             // It has been removed since the transaction chose it.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_base::{Format, Moment, SiteId, Tick};
+use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_consensus::MemberSet;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
@@ -42,12 +42,7 @@ impl Node {
         tracing::info!(term = applied.term.0, "leading");
         self.led_term = applied.term;
         self.inbound.note_leading(applied.term);
-        // An earlier release would take a provisional time for the cluster's.
-        if self.awaited.is_some()
-            && is_one_of_several
-            && self.time.is_unproven(now, clock)
-            && self.format() >= Format::TWELVE
-        {
+        if self.awaited.is_some() && is_one_of_several && self.time.is_unproven(now, clock) {
             self.time.lead_provisionally(now, clock);
         } else {
             self.time.lead(now, clock);
@@ -116,10 +111,9 @@ impl Node {
 
     /// Not just after this node was paused, since every site then seems quiet.
     pub(super) fn review_detours(&mut self, now: Moment) {
-        let format = self.format();
         let Some(leader) = self.leader.as_mut().filter(|_| now >= self.grace_until) else { return };
         let pings = (|| leader.touches_for_detours(now), |site| leader.round_trip(site));
-        for site in self.detours.lead(now, format, pings, &mut self.outbox) {
+        for site in self.detours.lead(now, pings, &mut self.outbox) {
             leader.note_new_way(now, site, &self.replica);
         }
         self.detours.in_use(now).for_each(|(site, _)| leader.note_detour(now, site));

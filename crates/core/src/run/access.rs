@@ -39,7 +39,13 @@ impl ClusterView for Run<'_> {
     }
 
     fn upgraded_at(&self) -> Option<tidemark_base::Tick> {
-        self.frontier.changes.upgraded_at
+        let changes = &self.frontier.changes;
+        // A follower serves before its site's migration reaches it.
+        if changes.course.format < tidemark_base::Format::TWELVE {
+            Some(tidemark_base::Tick::MAX)
+        } else {
+            changes.upgraded_at
+        }
     }
 
     fn format(&self) -> tidemark_base::Format {
@@ -389,9 +395,7 @@ impl Access for Run<'_> {
             && self.writes.is_empty()
             && self.rows.overlay.is_none();
         let is_usual = !self.may_use_unaccepted && self.rehearses_for.is_none();
-        // A leader of an earlier release would replay the whole query.
-        let is_known = self.format() >= tidemark_base::Format::TWELVE;
-        if !(sees_only_the_log && is_usual && is_known && fragments.iter().all(is_complete)) {
+        if !(sees_only_the_log && is_usual && fragments.iter().all(is_complete)) {
             return None;
         }
         let pin = std::sync::Arc::new(self.view.readers.pin(self.at)?);

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{ClusterView, Format, Fragment, Holding, LayoutId, Mode, SiteId, Stop, TableId};
+use tidemark_base::{ClusterView, Fragment, Holding, LayoutId, Mode, SiteId, Stop, TableId};
 
 use super::{Run, Usage};
 
@@ -27,7 +27,7 @@ impl<'a> Run<'a> {
         let (plan, client) = (&self.view.context.plan, self.client_site());
         match plan.placement.writers(fragment.owner).contains(&client) {
             true => (client != self.writing_site()).then_some(client),
-            false => plan.destination(client, fragment).filter(|_| self.format() >= Format::TWELVE),
+            false => plan.destination(client, fragment),
         }
     }
 

@@ -143,7 +143,7 @@ impl Frontier {
 
     /// The format in which a new site of this cluster may begin, for all that this one knows. A restored cluster has its backup's.
     pub fn format_on_offer(&self) -> tidemark_base::Format {
-        let last = tidemark_base::Format::TWELVE;
+        let last = tidemark_base::Format::THIRTEEN;
         if self.is_blank() {
             last
         } else {
@@ -539,7 +539,13 @@ impl Frontier {
 
     fn found(&mut self, stream_id: StreamId, format: Option<tidemark_base::Format>) {
         self.stream_id = self.stream_id.or(Some(stream_id));
-        Arc::make_mut(&mut self.changes).begin_in(format);
+        let twelve = tidemark_base::Format::TWELVE;
+        let is_migration = !self.is_blank() && self.changes.course.format < twelve && format >= Some(twelve);
+        let changes = Arc::make_mut(&mut self.changes);
+        changes.begin_in(format);
+        if is_migration {
+            changes.upgraded_at = Some(Tick::MAX);
+        }
         // No node has served yet, or the leader has just lifted them.
         if format.is_some() {
             self.note_no_fences();

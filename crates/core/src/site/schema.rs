@@ -47,7 +47,7 @@ pub(crate) struct SchemaState {
     /// with the first decree that shows that every site has taken that step.
     #[cbor(n(5), default)]
     demoted: BTreeMap<SiteId, Tick>,
-    /// When the site adopted the decree of format 12. No earlier program applies that, so all members have the same.
+    /// See [`tidemark_base::ClusterView::upgraded_at`]. A member that runs d35c3701 does not note a migration here.
     #[n(13)]
     pub upgraded_at: Option<Tick>,
     /// The format in which the site was founded, or to which it was migrated.
@@ -107,7 +107,9 @@ impl SchemaState {
                 if decided.change.decree.as_ref().is_some_and(|decree| self.course.is_forward(decree)) {
                     self.demoted.clear();
                 }
-                if matches!(decided.change.decree, Some(Decree::Format(tidemark_base::Format::TWELVE))) {
+                if let Some(Decree::Format(format)) = decided.change.decree
+                    && (format == tidemark_base::Format::TWELVE || self.upgraded_at == Some(Tick::MAX))
+                {
                     self.upgraded_at = Some(reached);
                 }
                 self.append(decided.clone());

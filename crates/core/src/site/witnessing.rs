@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Format, Holding, LayoutId, Mode, Moment, Placement, Position, SiteId, Tick};
+use tidemark_base::{Holding, LayoutId, Mode, Moment, Placement, Position, SiteId, Tick};
 use tidemark_wire::promises::{Intent, Promises};
 use tidemark_wire::stream::{Item, Notice, StreamNumber};
 use tidemark_wire::witness::{Doubt, Vouch, Witnessing};
@@ -64,7 +64,6 @@ impl Frontier {
         let doubts = open.chain(ledger.closed.iter().map(|(_, doubt)| doubt.clone())).collect();
         // The owner learns that there has been a vouch from its going further than the last.
         let (through, made) = (through.max(ledger.vouched.next()), Some(made));
-        let made = made.filter(|_| self.changes.course.format >= Format::TWELVE);
         Some(Vouch { owner, panel: panel.id, through, floor: ledger.floor, doubts, made })
     }
 

@@ -114,8 +114,8 @@ impl Disk {
     /// On a thread of its own, since the others may all be waiting for room.
     pub fn withdraw_stop(self: Arc<Self>) {
         let withdraw = move || match self.folder.withdraw_stop() {
-            Ok(false) | Err(DiskError::Full(_)) => {}
-            Ok(true) => {
+            Err(DiskError::Full(_)) => {}
+            Ok(()) => {
                 info!("the disk cannot record another node's restart, so it has withdrawn its graceful stop");
                 self.mailbox.post(Event::Input(Input::StopWithdrawn));
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use socket2::SockRef;
 use tidemark_base::encoding::{Decodable, Encodable};
 use tidemark_base::repair::patience;
-use tidemark_base::{Format, Moment, NodeId};
+use tidemark_base::{Moment, NodeId};
 
 use super::bulk::{self, Slicer, Urgency};
 use super::frame::{self, SLICE_BYTES, Slice, Source};
@@ -51,7 +51,7 @@ impl Connection {
             timeouts::probe_seldom((&wire.socket).into())?;
             timeouts::set_patience((&wire.socket).into(), timeouts::IDLE_PATIENCE)?;
         }
-        let slicer = (source == Source::OtherSite && wire.newest_format >= Format::TWELVE).then(Slicer::default);
+        let slicer = (source == Source::OtherSite).then(Slicer::default);
         if slicer.is_some() {
             SockRef::from(&wire.socket).set_tcp_notsent_lowat(SLICE_BYTES as u32)?;
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::bytes::ByteVec;
-use tidemark_base::{Format, Moment, NodeId};
+use tidemark_base::{Moment, NodeId};
 
 use super::Urgency::{InOrder, MayOvertake};
 use super::handshake::{Handshake, Purpose};
@@ -313,25 +313,23 @@ fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
 }
 
 #[test]
-fn only_what_is_urgent_passes_a_large_message_and_only_between_programs_that_know_format_12() {
+fn only_what_is_urgent_passes_a_large_message() {
     let large = ByteVec::from(Vec::from_iter((0..3_000_000u32).map(|it| ((it % 251) ^ (it >> 9)) as u8)));
     let [small, ping] = [b"small", b"ping!"].map(|it| ByteVec::from(it.to_vec()));
-    for (format, expected) in [(Format::TWELVE, [&ping, &large, &small]), (Format::ELEVEN, [&large, &small, &ping])] {
-        let (mut near, mut far, (one, other)) = (End::new("A-1"), End::new("B-1"), socket_pair());
-        near.network.connected(far.node, Wire::plain(one).greeted_by(None, format));
-        far.network.connected(near.node, Wire::plain(other).greeted_by(None, format));
-        near.network.send(at(0), far.node, &large, InOrder);
+    let (mut near, mut far, (one, other)) = (End::new("A-1"), End::new("B-1"), socket_pair());
+    near.network.connected(far.node, Wire::plain(one));
+    far.network.connected(near.node, Wire::plain(other));
+    near.network.send(at(0), far.node, &large, InOrder);
+    near.flush(at(0));
+    near.network.send(at(0), far.node, &small, InOrder);
+    near.network.send(at(0), far.node, &ping, MayOvertake);
+    let mut arrivals = Vec::new();
+    while arrivals.len() < 3 {
         near.flush(at(0));
-        near.network.send(at(0), far.node, &small, InOrder);
-        near.network.send(at(0), far.node, &ping, MayOvertake);
-        let mut arrivals = Vec::new();
-        while arrivals.len() < 3 {
-            near.flush(at(0));
-            far.network.sleep(Duration::from_millis(1));
-            far.network.receive(&mut arrivals);
-        }
-        assert!(arrivals == expected.map(|it| Arrival::Message { from: near.node, message: it.clone() }), "{format}");
+        far.network.sleep(Duration::from_millis(1));
+        far.network.receive(&mut arrivals);
     }
+    assert!(arrivals == [&ping, &large, &small].map(|it| Arrival::Message { from: near.node, message: it.clone() }));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What clients are told when a transaction cannot run at the owner of the rows that it writes.
 
-use tidemark_base::{Format, Fragment, Plan, SiteId, Stop};
+use tidemark_base::{Fragment, Plan, SiteId, Stop};
 use tidemark_core::Refusal;
 use tidemark_executor::errors::forwarded_change;
 use tidemark_value::{SqlError, sqlstate};
@@ -38,7 +38,7 @@ pub fn refused_at(
         Refusal::Stopped(Stop::NotOwned(fragment)) if placement.writers(fragment.owner).contains(&there) => {
             match plan.accepts_writes(fragment.owner, here) {
                 true => changing_hands(),
-                false => not_owned(fragment, plan, here, Format::TWELVE, table),
+                false => not_owned(fragment, plan, here, table),
             }
         }
         Refusal::Stopped(Stop::NotOwned(fragment)) => two_sites(format!("rows at {owner} and {}", rows(fragment))),
@@ -55,23 +55,16 @@ pub fn refused_at(
 }
 
 /// For a write of a user's rows that has not been forwarded.
-pub fn not_owned(
-    fragment: Fragment,
-    plan: &Plan,
-    here: SiteId,
-    format: Format,
-    table: impl Fn(Fragment) -> String,
-) -> SqlError {
+pub fn not_owned(fragment: Fragment, plan: &Plan, here: SiteId, table: impl Fn(Fragment) -> String) -> SqlError {
     let placement = &plan.placement;
-    if plan.destination(here, fragment).is_some() && format >= Format::TWELVE {
+    if plan.destination(here, fragment).is_some() {
         let owner = placement.owner_name(fragment.owner);
         return two_sites(format!("{owner}'s rows of {} and another site's", table(fragment)));
     }
     let error = super::refused(&Refusal::Stopped(Stop::NotOwned(fragment)), placement, here, table);
-    let upgrade = if format < Format::TWELVE { " That needs `tidemark upgrade` first." } else { "" };
     let (hint, accepting) =
         (error.hint.clone().unwrap_or_default(), placement.how_to_accept_writes(fragment.owner, here));
-    error.with_hint(format!("{hint} {accepting}{upgrade} {ONE_OWNER}"))
+    error.with_hint(format!("{hint} {accepting} {ONE_OWNER}"))
 }
 
 pub fn kept_elsewhere(owner: &str) -> SqlError {

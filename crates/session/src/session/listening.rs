@@ -75,15 +75,9 @@ impl<H: Host> Session<H> {
     /// Returns the command's tag.
     pub(super) fn change_listening(&mut self, change: Change) -> Result<&'static str> {
         let is_listen = matches!(change, Change::Listen(_));
-        if is_listen {
-            if self.host().view().is_some_and(|view| view.format() < tidemark_base::Format::TWELVE) {
-                let hint = "Run `tidemark upgrade` once every node has this release.";
-                return Err(SqlError::unsupported("LISTEN before format 12", hint));
-            }
-            if self.listening.channels.len() + self.listening.changes.len() >= CHANNELS_MAX {
-                let message = format!("a session may listen to at most {CHANNELS_MAX} channels");
-                return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
-            }
+        if is_listen && self.listening.channels.len() + self.listening.changes.len() >= CHANNELS_MAX {
+            let message = format!("a session may listen to at most {CHANNELS_MAX} channels");
+            return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
         }
         self.block.reserve(CHANGE_BYTES)?;
         self.listening.changes.push(change);

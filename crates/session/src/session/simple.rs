@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use pgwire::messages::simplequery::Query;
-use tidemark_base::Format;
 use tidemark_executor::{Call, CopyData, Input, Statement};
 use tidemark_sql::{Command, CopyEncoding, CopyFormat, CopyOptions};
 use tidemark_value::{Result, SqlError, sqlstate};
@@ -91,11 +90,6 @@ impl<H: Host> Session<H> {
         })?;
         let (parameters, mut options) = (description.parameters.clone(), options.clone());
         if let Some(columns) = &mut options.by_column {
-            // A leader of an earlier release would ignore them.
-            if self.host().view().is_none_or(|view| view.format() < Format::TWELVE) {
-                let what = "COPY with HEADER MATCH, FORCE_NULL or FORCE_NOT_NULL before format 12";
-                return Err(SqlError::unsupported(what, "Run `tidemark upgrade` first.").into());
-            }
             columns.bind(&description.copied_columns)?;
         }
         let is_binary = options.format == CopyFormat::Binary;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use tidemark_base::{Formats, Fragment, Lane, LayoutId, Mode, Plan, Position};
+use tidemark_base::{Fragment, Lane, LayoutId, Mode, Plan, Position};
 use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
@@ -40,7 +40,7 @@ pub fn check(history: &History, plans: &[&Plan], remains: Option<&Remains>) -> R
         let promised_until =
             remains.filter(|it| it.site == submission.node.site).map_or(Duration::MAX, |it| it.given_up_at);
         let began = lease_asked_at(history, plans, submission, receipt.position).unwrap_or(submission.began);
-        let is_promised = |table| !plans.iter().any(|plan| plan.waives(table, Formats::KNOWN.newest));
+        let is_promised = |table| !plans.iter().any(|plan| plan.waives(table));
         for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_promised)) {
             let keys = match seen {
                 Observation::Got { key, .. } => (Included(key), Included(key)),

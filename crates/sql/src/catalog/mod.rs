@@ -48,7 +48,7 @@ pub use table::{
     Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, OnCommit, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table,
     TableColumn, VERSION,
 };
-use tidemark_base::{Access, Direction, Format, Fragment, Position, Row, Span, Stop, TableId, encoding};
+use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId, encoding};
 use tidemark_value::{Modifier, Type, row};
 
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
@@ -143,15 +143,6 @@ impl<'run> Catalog<'run> {
             scope: Default::default(),
             has_written: (false, false),
         }
-    }
-
-    /// For what an earlier release can neither run nor read.
-    pub fn require_format_12(&self, what: &str) -> Checked<()> {
-        if self.access.format() < Format::TWELVE {
-            let hint = "Run `tidemark upgrade` once every node has this release.";
-            return Err(unsupported(format!("{what} before format 12"), hint));
-        }
-        Ok(())
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {

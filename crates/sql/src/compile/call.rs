@@ -55,7 +55,6 @@ impl Compiler<'_> {
             && is_builtin_schema(&call.name)
             && call.named.is_empty()
         {
-            self.catalog.require_format_12("uuid_in")?;
             let text = Written::Cast(operand.clone(), TypeName::plain("text"));
             return self.expr(&Written::Cast(Box::new(text), TypeName::plain("uuid")));
         }

@@ -76,7 +76,6 @@ impl Compiler<'_> {
 
     /// `GROUPING(...)`, which has a bit for each argument that a group's set lacks.
     pub fn grouping_bits(&mut self, call: &Call) -> Result<Typed> {
-        self.catalog.require_format_12("GROUPING")?;
         if call.arguments.len() > GROUPING_ARGUMENTS_MAX {
             return Err(fail(sqlstate::TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments").into());
         }
@@ -125,7 +124,6 @@ impl Compiler<'_> {
         written: &tree::GroupingSets,
         items: &mut Vec<Item>,
     ) -> Result<Vec<BTreeSet<usize>>> {
-        self.catalog.require_format_12("ROLLUP, CUBE or GROUPING SETS")?;
         let mut places = Vec::new();
         for item in std::mem::take(items) {
             self.count_nodes(items.len())?;

@@ -93,9 +93,6 @@ impl Compiler<'_> {
             matches!(operation, Operation::FeedCursor | Operation::CurrentValue | Operation::LastValue);
         self.unit.reads_node |= operation != Operation::LocalSite;
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
-        if matches!(operation, Operation::Notify { .. }) {
-            self.catalog.require_format_12("NOTIFY")?;
-        }
         self.unit.signals |=
             matches!(operation, Operation::Signal { .. } | Operation::ResetStatistics | Operation::Notify { .. });
         self.uses.sequence_calls +=
@@ -122,7 +119,6 @@ impl Compiler<'_> {
         let [Written::Name(name), Written::Number(mode), Written::Boolean(waits)] = arguments else {
             unreachable!("only LOCK TABLE calls it")
         };
-        self.catalog.require_format_12("this mode of LOCK TABLE")?;
         let table = self.catalog.existing_table(name)?;
         self.require(Privilege::Update, &table);
         (self.unit.calls_advisory_locks, self.volatile_calls) = (true, self.volatile_calls + 1);

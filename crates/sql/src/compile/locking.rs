@@ -56,7 +56,6 @@ impl Compiler<'_> {
     pub fn claimed_sources(&mut self, written: &tree::Select) -> Result<(Sources, Vec<Claimed>)> {
         let (first, were_wanted) = (self.keys.claimed.len(), self.keys.are_wanted);
         if written.locking.as_ref().is_some_and(|locking| !locking.clauses.is_empty()) {
-            self.catalog.require_format_12("SKIP LOCKED or NOWAIT")?;
             self.keys.are_wanted = true;
         }
         let sources = self.sources(written.from.as_ref(), written.locking.as_ref());

@@ -12,7 +12,6 @@ use crate::syntax::tree::{self, JoinKind, Matching, MergeAction};
 
 impl Compiler<'_> {
     pub fn merge(&mut self, written: &tree::Merge) -> Result<Merge> {
-        self.catalog.require_format_12("MERGE")?;
         let table = Self::with_retired_indexes(self.catalog.existing_table(&written.target.table)?);
         let keeps_unmatched = written.clauses.iter().any(|clause| !clause.is_for_matched);
         let kind = if keeps_unmatched { JoinKind::Left } else { JoinKind::Inner };

@@ -280,7 +280,6 @@ pub fn compile_statement<'run>(
             (Action::Schema(schema), None)
         }
         Statement::CreateFrom { table, query } => {
-            compiler.catalog.require_format_12("a table from a query")?;
             let (query, columns) = compiler.statement(&query, &[])?;
             compiler.unit.writes = true;
             (Action::CreateFrom(Box::new(CreateFrom { table, columns: columns.unwrap_or_default(), query })), None)
@@ -305,9 +304,6 @@ pub fn compile_statement<'run>(
     if let Some(index) = parameters.iter().position(|&of| of == Type::Unknown) {
         let message = format!("could not determine data type of parameter ${}", index + 1);
         return Err(fail(sqlstate::INDETERMINATE_DATATYPE, message).into());
-    }
-    if columns.iter().flatten().map(|column| &column.of).chain(&parameters).any(|of| of.user().is_some()) {
-        compiler.catalog.require_format_12("a row as a value")?;
     }
     let tables = std::mem::take(&mut compiler.table_names);
     let unit = compiler.finish(text);

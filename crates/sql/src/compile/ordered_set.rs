@@ -13,7 +13,6 @@ const HYPOTHETICAL: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dis
 impl Compiler<'_> {
     /// The aggregate's result has the type of each value, and not that of an array of them.
     pub fn sorted_values(&mut self, call: &Call) -> Result<(Aggregate, Vec<Expr>, Vec<SortKey>)> {
-        self.catalog.require_format_12("WITHIN GROUP")?;
         let name = call.name.name.as_str();
         let Some(function) = OrderedSet::named(name).filter(|_| super::call::is_builtin_schema(&call.name)) else {
             if HYPOTHETICAL.contains(&name) {

@@ -42,9 +42,6 @@ impl<'run> Compiler<'run> {
 
     /// A [`Build`] that gives the row itself.
     pub fn row_value(&mut self, fields: Vec<(String, Typed)>, of: Option<Type>) -> Result<Typed> {
-        if self.variables.is_empty() {
-            self.catalog.require_format_12("a row as a value")?;
-        }
         let (mut shape, mut values) = (Vec::new(), Vec::new());
         for (name, typed) in fields {
             // It would be sent as a number.

@@ -8,7 +8,6 @@ use crate::syntax::schema_tree::{Adoption, ColumnChange, IndexKind};
 use crate::{Notice, Severity};
 
 pub fn adopt(table_name: &str, written: &Adoption, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    catalog.require_format_12("USING INDEX")?;
     let (table, old) = (catalog.named_table(table_name)?, name_beside(table_name, &written.index));
     let complaint = |code, what: &str| fail(code, format!("index \"{}\" {what}", written.index));
     let Some(at) = table.indexes.iter().position(|index| index.name == old && index.is_in_force()) else {

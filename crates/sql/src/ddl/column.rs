@@ -56,7 +56,7 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
         // Each row gets a value of its own.
         return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
     };
-    unit.assumes.check(statement.context.session.settings.as_deref(), catalog.access)?;
+    unit.assumes.check(statement.context.session.settings.as_deref())?;
     let absent = match Error::apart(evaluate(&[default], unit.frame_slots, statement.context, catalog.access))? {
         // Its domain refuses the default, which matters only if there is a row.
         Err(error) if error.code.as_str().starts_with("23") => {

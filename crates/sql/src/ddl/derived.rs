@@ -32,7 +32,6 @@ pub fn create_materialized(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result<Tag> {
-    catalog.require_format_12("a materialized view")?;
     let name = catalog.new_name(&written.name)?;
     // A restore has made the table, and brought back its rows.
     let is_restored = catalog.is_restoring && catalog.table(&name)?.is_some() && catalog.view(&name)?.is_none();

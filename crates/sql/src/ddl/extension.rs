@@ -61,7 +61,6 @@ pub fn create(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
-    catalog.require_format_12("CREATE EXTENSION")?;
     if installed(name, catalog)?.is_some() {
         let exists = fail(sqlstate::DUPLICATE_OBJECT, format!("extension \"{name}\" already exists"));
         return Ok(excuse(if_not_exists, exists, statement.notices)?);

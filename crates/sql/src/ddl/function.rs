@@ -6,7 +6,6 @@ use crate::{Error, Tag};
 use std::sync::Arc;
 use tidemark_value::Modifier;
 
-use tidemark_base::Format;
 use tidemark_value::{Type, is_aggregate, is_function};
 
 use super::texts::{self, Holder, Watch};
@@ -45,18 +44,12 @@ fn define(written: &CreateFunction, catalog: &mut Catalog) -> Result<Function> {
     )?;
     let resolve = |it| if is_trigger { Ok((Type::trigger(), Modifier::None)) } else { catalog.resolve_type(it) };
     let returned = written.returns.as_ref().map(resolve).transpose()?;
-    if written.is_procedure {
-        catalog.require_format_12("a procedure")?;
-    }
     let results = match &table {
         None if written.is_procedure && arguments.iter().all(|one| !one.output) => vec![(None, Type::Void)],
         Some(table) => table.as_results(),
         None => results(returned.map(|(of, _)| of), &arguments)?,
     };
     let domain = returned.and_then(domain_of).filter(|_| arguments.iter().all(|one| !one.output));
-    if arguments.iter().map(|it| it.of).chain(results.iter().map(|it| it.1)).any(|of| of.user().is_some()) {
-        catalog.require_format_12("a trigger function, or a row as an argument or a result,")?;
-    }
     let CreateFunction { returns_set, strict, volatile, .. } = *written;
     let returned_row = table.as_ref().map(|table| table.row_type()).transpose()?;
     let (body, returned_table) = (written.body.clone(), table.map(|table| table.name.clone()));
@@ -78,7 +71,7 @@ fn define(written: &CreateFunction, catalog: &mut Catalog) -> Result<Function> {
         domain,
         returned_row,
         is_procedure: written.is_procedure,
-        is_immutable: written.is_immutable && catalog.access.format() >= Format::TWELVE,
+        is_immutable: written.is_immutable,
         extension: None,
     })
 }

@@ -4,8 +4,6 @@
 
 use std::sync::Arc;
 
-use tidemark_base::Format;
-
 use super::texts;
 use crate::catalog::{Catalog, ForeignKey, Generation, IndexForm, ReferentialAction, Table, search_path};
 use crate::compile::{Setting, check_table, examine_generation};
@@ -15,9 +13,6 @@ use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 pub fn define(table: &mut Table, columns: &[(usize, &str)], catalog: &mut Catalog) -> Result {
     if columns.is_empty() {
         return Ok(());
-    } else if catalog.access.format() < Format::TWELVE {
-        let hint = "Run `tidemark upgrade` once every node has this release.";
-        return Err(unsupported("a generated column before format 12", hint).into());
     }
     let (path, row) = (search_path(catalog.access), Setting::Row(Arc::new(table.clone())));
     for &(at, source) in columns {

@@ -2,7 +2,6 @@
 
 use crate::catalog::Sequence;
 use std::collections::BTreeSet;
-use tidemark_base::Format;
 
 use super::{function, missing};
 use crate::Tag;
@@ -29,11 +28,6 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
         function.is_revoked_from_public |= !grant.is_grant && roles.contains(&EVERY_ROLE);
     };
     let change_sequence = |mut sequence: Sequence, catalog: &mut Catalog| -> Result {
-        // The last release would take it for a grant to write.
-        if grant.is_grant && grant.privileges.contains(&Privilege::Select) && catalog.access.format() < Format::TWELVE {
-            let hint = "Run `tidemark upgrade` first.";
-            return Err(unsupported("granting SELECT on a sequence in this format", hint).into());
-        }
         change(&mut sequence.grants);
         Ok(catalog.put_sequence(sequence)?)
     };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, Format, OwnerId};
+use tidemark_base::{Access, OwnerId};
 use tidemark_value::{Type, Value};
 
 use super::function::is_builtin;
@@ -49,10 +49,6 @@ pub fn shape(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) ->
     form.included = written.included.iter().map(|name| column(table, name)).collect::<Checked<_>>()?;
     let mut form = (form != IndexForm::default()).then(|| Box::new(form));
     if let Some(form) = &mut form {
-        if catalog.access.format() < Format::TWELVE {
-            let what = "an index with an expression, WHERE or INCLUDE before format 12";
-            return Err(unsupported(what, "Run `tidemark upgrade` once every node has this release.").into());
-        }
         // Under the session's search path, a name may mean a user's function.
         let path = search_path(catalog.access);
         let literals = examine_form(table, form, path.as_deref(), catalog.access)?.literals;

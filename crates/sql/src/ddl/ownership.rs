@@ -4,7 +4,7 @@
 //! one, which always names its home site, and a table without a primary key gets an internal row id.
 
 use bytes::Bytes;
-use tidemark_base::{Format, Fragment, LayoutId};
+use tidemark_base::{Fragment, LayoutId};
 use tidemark_value::{Modifier, Type, key};
 
 use super::{Statement, proof};
@@ -65,8 +65,7 @@ impl Ownership {
             return Self::Home(home.to_owned());
         }
         // With the owner as its whole key, a table has one row for each site. A lone text is far more often an id.
-        let text_names_owner =
-            text_names_owner.unwrap_or(primary_key.len() > 1 || catalog.access.format() < Format::TWELVE);
+        let text_names_owner = text_names_owner.unwrap_or(primary_key.len() > 1);
         let is_listed = placement.lists_owners_of(&table.name);
         match primary_key
             .first()

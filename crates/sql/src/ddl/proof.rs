@@ -128,12 +128,8 @@ fn for_older_rows(table: &Table, rule: &Rule, statement: &Statement, catalog: &m
     let compiled = compile_rule(table, &on_trial, catalog.access)?;
     // The owners go by the default settings, but for this one.
     let zone = Some(Zone::in_force().name().to_owned());
-    on_trial.time_zone = zone.filter(|name| {
-        compiled.assumes.time_zone
-            && name != Zone::UTC.name()
-            && catalog.access.format() >= tidemark_base::Format::TWELVE
-    });
-    compiled.assumes.check(statement.context.session.settings.as_deref(), catalog.access)?;
+    on_trial.time_zone = zone.filter(|name| compiled.assumes.time_zone && name != Zone::UTC.name());
+    compiled.assumes.check(statement.context.session.settings.as_deref())?;
     let new_columns = compiled.columns.range(table.older_columns..).count();
     if new_columns > 0 {
         // It is the same for every older row, and does not hold. So there must be none.

@@ -10,7 +10,6 @@ use crate::syntax::publication_tree::{PublicationChange, PublicationStatement};
 use crate::syntax::tree::Name;
 
 pub fn run(written: &PublicationStatement, statement: &mut Statement, catalog: &mut Catalog) -> Result<Tag> {
-    catalog.require_format_12("a publication")?;
     let absent = |name: &str| missing(sqlstate::UNDEFINED_OBJECT, "publication", name);
     match written {
         PublicationStatement::Create { name, tables: names, options } => {

@@ -130,7 +130,6 @@ fn define(
     columns: &[String],
     catalog: &mut Catalog,
 ) -> Result<Trigger> {
-    catalog.require_format_12("a trigger")?;
     if trigger.is_for_each_row && trigger.events.contains(&Event::Truncate) {
         return Err(unsupported("a TRUNCATE trigger FOR EACH ROW", "Write FOR EACH STATEMENT.").into());
     }

@@ -73,7 +73,6 @@ pub fn is_not(kind: &str, stored: &StoredType) -> SqlError {
 }
 
 fn create(name: &Name, definition: &TypeDefinition, statement: &mut Statement, catalog: &mut Catalog) -> Result<Tag> {
-    catalog.require_format_12("a type of your own")?;
     let name = catalog.new_name(name)?;
     require_free(&name, catalog)?;
     let kind = match definition {

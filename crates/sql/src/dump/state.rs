@@ -22,7 +22,7 @@
 use std::sync::Arc;
 
 use ring::digest;
-use tidemark_base::{Access, Direction, Format, Formats, Fragment};
+use tidemark_base::{Access, Direction, Formats, Fragment};
 use tidemark_value::Value;
 
 use super::{add_foreign_key, require_administrator};
@@ -116,12 +116,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
 /// Only a table from then can have such a request's rows, and only one whose history has never begun anew is known to be younger.
 fn untraced_until(tables: &[Arc<Table>], access: &dyn Access) -> u64 {
     let is_younger = |table: &Arc<Table>| table.history_start.is_some_and(|it| it.serial == table.oid_serial());
-    match access.upgraded_at() {
-        _ if tables.iter().all(is_younger) => 0,
-        Some(tick) => tick.0,
-        None if access.format() < Format::TWELVE => u64::MAX,
-        None => 0,
-    }
+    access.upgraded_at().filter(|_| !tables.iter().all(is_younger)).map_or(0, |tick| tick.0)
 }
 
 fn add_copies(table: &str, rows: Fragment, access: &dyn Access, mut add: impl FnMut(&str, &str, String)) {

@@ -45,7 +45,7 @@ use crate::catalog::Dependency;
 use crate::error::{Checked, SqlError, unsupported};
 use crate::role::{Requirement, RoleStatement};
 use crate::sampling::{Guesses, Wear};
-use crate::setting::{ZONE_UNLIKE_UTC, changed};
+use crate::setting::changed;
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Name;
 use crate::{Description, Tag};
@@ -284,19 +284,10 @@ impl Assumptions {
 
     /// Fails unless they hold for a session with these `settings`.
     #[inline]
-    pub fn check(self, settings: Option<&ChangedSettings>, access: &dyn tidemark_base::Access) -> Checked<()> {
+    pub fn check(self, settings: Option<&ChangedSettings>) -> Checked<()> {
         if self.interval_style && changed(settings, "intervalstyle").is_some() {
             let hint = "Select the interval itself, use to_char, or SET LOCAL IntervalStyle = postgres.";
             return Err(unsupported("an interval as text or JSON in this IntervalStyle", hint));
-        }
-        // An earlier release may have to run it again.
-        if self.time_zone
-            && let Some(zone) = changed(settings, ZONE_UNLIKE_UTC)
-            && access.format() < tidemark_base::Format::TWELVE
-        {
-            let hint =
-                "Write an offset or AT TIME ZONE, or SET TIME ZONE 'UTC', until `tidemark upgrade` has been run.";
-            return Err(unsupported(format!("a local time in the time zone \"{zone}\" before format 12"), hint));
         }
         Ok(())
     }

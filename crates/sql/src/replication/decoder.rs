@@ -217,7 +217,6 @@ fn page_limit(sources: usize) -> usize {
 /// Reads where every feed that the site holds is complete. Returns those feeds, and what a new slot starts with.
 pub fn survey_for_new_slot(access: &mut dyn Access) -> Result<(Vec<Fragment>, Holdings, Position)> {
     let mut catalog = Catalog::new(access);
-    catalog.require_format_12("a replication slot")?;
     let (mut tables, history) = (catalog.tables()?, catalog.history()?);
     tables.retain(|table| table.is_publishable());
     let feeds = Vec::from_iter(tables.iter().flat_map(|table| fragments(table, access)));

@@ -124,7 +124,6 @@ impl Slot {
 impl SlotWrite {
     pub fn make(&self, access: &mut dyn Access) -> Result {
         let (name, owner) = (&self.name, own(access));
-        Catalog::new(access).require_format_12("a replication slot")?;
         match Slot::find(name, access)? {
             stored if stored.as_ref().map(|it| it.stamp) == self.slot.as_ref().map(|it| it.stamp) => return Ok(()),
             Some(_) if self.expected.is_none() => return Err(Slot::exists(name).into()),

@@ -75,7 +75,6 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
             Attribute::Superuser(on) => role.is_superuser = *on,
             Attribute::Replication(false) => role.may_replicate = None,
             Attribute::Replication(true) => {
-                Catalog::new(access).require_format_12("a role with REPLICATION")?;
                 role.may_replicate = Some(true);
             }
             Attribute::InGroups(groups) => groups.iter().try_for_each(|group| join(&mut role, group, access))?,

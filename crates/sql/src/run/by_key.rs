@@ -86,7 +86,7 @@ pub fn fetch(
     if !is_plain {
         return Ok(None);
     }
-    plan.assumes.check(settings, access)?;
+    plan.assumes.check(settings)?;
     caller.grantee.map_or(Ok(()), |grantee| grantee.check(plan.all_requirements()))?;
     let (mut rows, mut units) = (Vec::new(), UNITS + select.width / 8);
     if let Some(key) = key_of(scan, parameters, access)

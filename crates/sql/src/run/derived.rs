@@ -48,7 +48,6 @@ impl Machine<'_> {
     /// Asks the session for a room, if a new table with this `name` is a temporary one.
     pub fn require_room(&mut self, name: &Name) -> Result {
         if ddl::temporary::is_new_temporary(name) && !self.access.has_temporary_tables() {
-            Catalog::new(self.access).require_format_12("a temporary table")?;
             self.lock(LockCall::Take { lock: Room::WANTED, is_for_transaction: false, waits: true, keeper: None })?;
         }
         Ok(())

@@ -488,7 +488,7 @@ impl<'run> Machine<'run> {
     /// Fails unless the role may run `plan`, under the session's settings.
     #[inline]
     fn check_may_run(&mut self, plan: &Plan) -> Result {
-        plan.assumes.check(self.context.session.settings.as_deref(), self.access)?;
+        plan.assumes.check(self.context.session.settings.as_deref())?;
         if let Some(grantee) = self.grantee {
             grantee.check(plan.all_requirements())?;
             self.is_guarding |= grantee.check(&plan.guarded).is_err();

@@ -2,7 +2,7 @@
 //! statement unless they are all held here. Its scans then [read](Machine::may_read) those owners and skip the others.
 
 use smallvec::SmallVec;
-use tidemark_base::{Direction, Format, Fragment, Mode, OwnerId, Stop};
+use tidemark_base::{Direction, Fragment, Mode, OwnerId, Stop};
 use tidemark_value::{Cast, Type, Value};
 
 use super::scan::{Reading, refusal};
@@ -70,7 +70,7 @@ impl Machine<'_> {
             self.access.placement().owner_named(name.trim()).ok_or_else(unknown)
         };
         let owners: Vec<_> = names.split(',').map(owner).collect::<Checked<_>>()?;
-        let time = changed(settings, WRITE_TIME).filter(|_| self.access.format() >= Format::TWELVE);
+        let time = changed(settings, WRITE_TIME);
         let has_one_time = time.is_some();
         // Defaults, checks and others' functions go by this time too.
         if has_one_time && !self.access.may_see_verifiers() {

@@ -308,14 +308,11 @@ fn a_write_is_cut_into_shares_only_if_they_cannot_bear_on_each_other() {
         "INSERT INTO made (port) VALUES (CASE WHEN now() > '2020-01-01' THEN 'SGSIN' ELSE 'NLRTM' END)",
         "INSERT INTO made (port) SELECT max(p) FROM unnest(ARRAY['SGSIN', 'NLRTM']) p WHERE md5(p || now()) < '8'",
     ];
-    // Only with one time for all parts, which an earlier release's leader would ignore.
+    // Only with one time for all parts.
     assert_eq!(by_clock.map(|write| under(&mut database, All, write)), ["0A000"; 2]);
     database.settings.push((WRITE_TIME.to_owned(), "2021-02-03T04:05:06.5Z".to_owned()));
     let now = "INSERT INTO made (port, n) SELECT port, extract(second FROM now()) FROM private RETURNING n";
     assert_eq!(under(&mut database, All, now), "6.5");
-    let format = std::mem::replace(&mut database.memory.format, tidemark_base::Format::ELEVEN);
-    assert_eq!(under(&mut database, All, now), "0A000");
-    database.memory.format = format;
     let accepted = accepted.into_iter().chain(by_clock).map(|write| (write, ""));
     let cases = refused.map(|write| (write, "0A000")).into_iter().chain(accepted);
     let wrong = Vec::from_iter(cases.filter(|(write, answer)| under(&mut database, All, write) != *answer));
@@ -333,14 +330,4 @@ fn the_refusal_gives_the_three_ways_on() {
         ["WHERE port = 'SGSIN'", "[copies.private]", "tidemark.scope"].iter().all(|way| hint.contains(way)),
         "{hint}"
     );
-}
-
-#[test]
-fn counters_wait_for_format_12_since_an_earlier_leader_would_not_add_their_differences() {
-    let mut database =
-        Database::new("CREATE TABLE stock (port text, id integer, free integer, PRIMARY KEY (port, id))");
-    database.settings.push((tidemark_sql::setting::COUNTERS.to_owned(), "stock.free".to_owned()));
-    assert_eq!(database.answer("SELECT free FROM stock"), "");
-    database.memory.format = tidemark_base::Format::ELEVEN;
-    assert_eq!(database.answer("SELECT free FROM stock"), "0A000");
 }

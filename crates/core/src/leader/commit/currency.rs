@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Format, Fragment, Keys, LayoutId, Mode, OwnerId, Position, SiteId, Summary, Tick};
+use tidemark_base::{Fragment, Keys, LayoutId, Mode, OwnerId, Position, SiteId, Summary, Tick};
 
 use super::environment::{Arrival, Environment, rows_at};
 use super::leases::Leases;
@@ -99,10 +99,9 @@ impl Currency {
         }
         let own_reads = ran.reads.outline().map(|read| (read.keys.fragment(), read.summary, Some(read.keys)));
         let blocks_reads = it.reliance.iter().flat_map(|it| it.reads.iter()).map(|(it, summary)| (it, summary, None));
-        let format = look.env.pending.frontier.changes.course.format;
         for (fragment, summary, keys) in own_reads.chain(blocks_reads) {
             let (table, mode) = (fragment.table, context.holding(fragment).map_or(Mode::Own, |holding| holding.mode));
-            let is_waived = mode == Mode::Report || context.plan.waives(table.layout, format);
+            let is_waived = mode == Mode::Report || context.plan.waives(table.layout);
             if table.layout < LayoutId::PRIVATE || mode == Mode::Own || is_waived && !wants_present {
                 continue;
             }
@@ -138,7 +137,7 @@ impl Currency {
 
     /// For a block that may go on to read any copy: those that it must not, since their writers have not answered.
     pub fn unconfirmed(context: &Context, env: &Environment, it: &Transaction) -> Option<Vec<(OwnerId, SiteId)>> {
-        let mut copies = Vec::from_iter(later_reads(context, env, it));
+        let mut copies = Vec::from_iter(later_reads(context, it));
         copies.retain(|&(_, writer)| env.contacts.said(writer, it.received).is_none());
         (!copies.is_empty()).then_some(copies)
     }
@@ -172,8 +171,7 @@ impl Look<'_, '_> {
         let (contacts, frontier, span) = (&self.env.contacts, &self.env.pending.frontier, fragment.span());
         let read = Read { keys: keys.unwrap_or(Keys::Span(&span.start, &span.end)), summary };
         let holding = self.context.holding(fragment).expect("it is a copy");
-        let format = frontier.changes.course.format;
-        let is_live = |witness, vouch: &_| contacts.is_vouch_live(witness, vouch, self.it.arrived, format);
+        let is_live = |witness, vouch: &_| contacts.is_vouch_live(witness, vouch, self.it.arrived);
         let knowledge = Knowledge {
             assurance: contacts.assurance_from(writer, self.it.arrived).filter(|_| !is_waived),
             is_vouched_for: !is_waived && frontier.is_vouched_for(self.context.placement(), holding, read, is_live),
@@ -190,7 +188,7 @@ impl Look<'_, '_> {
     /// lost or very slow, whose rows it may never read.
     fn at_later_reads(&mut self) {
         let (now, patience) = (self.env.now, self.context.tuning.timeouts.wait_max / 2);
-        for writer in BTreeSet::from_iter(later_reads(self.context, self.env, self.it).into_iter().map(|it| it.1)) {
+        for writer in BTreeSet::from_iter(later_reads(self.context, self.it).into_iter().map(|it| it.1)) {
             let said = self.env.contacts.said(writer, self.it.received).map(|it| it.any);
             if said.is_some() || now < self.it.received + patience && !self.env.contacts.is_silent(now, writer) {
                 let needed = self.settle(writer, said, said);
@@ -235,9 +233,9 @@ impl Look<'_, '_> {
 }
 
 /// If `it` speaks for a block that may go on to read any copy: the owners of those, each with every other site that writes its rows.
-fn later_reads(context: &Context, env: &Environment, it: &Transaction) -> BTreeSet<(OwnerId, SiteId)> {
+fn later_reads(context: &Context, it: &Transaction) -> BTreeSet<(OwnerId, SiteId)> {
     let may_read_more = it.reliance.as_ref().is_some_and(|it| it.may_read_more == Some(true));
-    if !may_read_more || env.pending.frontier.changes.course.format < Format::TWELVE {
+    if !may_read_more {
         return BTreeSet::new();
     }
     let placement = context.placement();

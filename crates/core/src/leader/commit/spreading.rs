@@ -230,7 +230,7 @@ impl Spreading {
             }
             env.contacts.note_write(fragment.table.layout, tick);
             let frontier = &env.pending.frontier;
-            if context.plan.waives(fragment.table.layout, frontier.changes.course.format) {
+            if context.plan.waives(fragment.table.layout) {
                 continue;
             }
             let changed_at = changes(&mut self.changed, env, fragment);

@@ -68,7 +68,8 @@ impl Contacts {
             return;
         }
         let Some(wanted) = self.wanted(&pending.frontier) else { return };
-        let is_logged = pending.frontier.changes.course.format >= Format::TWELVE;
+        // A new site logs none until it has chosen its format.
+        let is_logged = pending.frontier.changes.course.format > Format::default();
         // The next leader may start from either frontier. With one change in the log at a time, there is no cover between them.
         let may_change = stored.cover == pending.frontier.cover;
         let covering = &mut self.assurances.cover;
@@ -99,18 +100,15 @@ impl Contacts {
     /// What was proposed, and what the lanes call for.
     fn wanted(&self, frontier: &Frontier) -> Option<Cover> {
         let (mut wanted, context) = (self.assurances.cover.proposed.clone()?, &self.context);
-        let (format, lane) = (frontier.changes.course.format, of_lane(frontier, Tick::MAX));
-        if format < Format::TWELVE {
-            wanted.summaries.clear();
-            wanted.unawaited.extend(lane.unawaited);
-        } else if !frontier.has_late_lane() {
+        let lane = of_lane(frontier, Tick::MAX);
+        if !frontier.has_late_lane() {
             let mut followed = context.placement().upstream(context.site);
             followed.retain(|it| self.sites.get(it).is_some_and(|contact| contact.is_eager));
             wanted.followed = followed;
         }
         let chosen = frontier.choice.late.iter().filter_map(|(&table, summary)| Some((table, summary.clone()?)));
         wanted.summaries.extend(lane.summaries.into_iter().chain(chosen));
-        let waived = context.plan.waived_tables(format);
+        let waived = context.plan.waived_tables();
         wanted.unawaited.extend(&waived);
         let Cover { unawaited, summaries, .. } = &mut wanted;
         summaries.retain(|(table, _)| unawaited.contains(&table.layout) && !waived.contains(&table.layout));

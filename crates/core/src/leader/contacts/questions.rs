@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Format, Moment, SiteId, Tick};
+use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::message::{Ping, Reply};
 use tidemark_wire::witness::Vouch;
 
@@ -33,8 +33,8 @@ impl Contacts {
     }
 
     /// Whether a transaction that came at `moment` may go by the `vouch` of this witness. That is dated like an assurance, by the last of this
-    /// site's pings that the witness had echoed when it made it. Those of format 11 have no date.
-    pub fn is_vouch_live(&self, witness: SiteId, vouch: &Vouch, moment: Moment, format: Format) -> bool {
+    /// site's pings that the witness had echoed when it made it.
+    pub fn is_vouch_live(&self, witness: SiteId, vouch: &Vouch, moment: Moment) -> bool {
         #[cfg(debug_assertions)]
         if crate::Mistake::VouchNeverEnds.is_planted() {
             return true;
@@ -47,7 +47,7 @@ impl Contacts {
             Some(answered[answered.partition_point(|(_, it)| it.sent < made).checked_sub(1)?].0)
         };
         let until = vouch.made.and_then(made_after).map(|after| after + self.context.tuning.timeouts.assurance());
-        format < Format::TWELVE || until.is_some_and(|until| moment < until)
+        until.is_some_and(|until| moment < until)
     }
 
     /// How long a question should take to reach `writer`.

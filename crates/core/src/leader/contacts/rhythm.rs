@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use tidemark_base::repair::is_far_slower;
-use tidemark_base::{Format, Moment, SiteId, Stage};
+use tidemark_base::{Moment, SiteId, Stage};
 use tidemark_wire::message::Ping;
 
 use super::silence::ROUND_TRIP_ALLOWED;
@@ -45,10 +45,7 @@ impl Part {
 impl Contacts {
     /// Whether the site, with this `frontier`, tells its neighbours no more than they need. No clock follows another then.
     pub fn is_sparing(&self, frontier: &Frontier) -> bool {
-        self.context.has_many_sites()
-            && self.context.stage() == Stage::Settled
-            && frontier.has_late_lane()
-            && frontier.changes.course.format >= Format::TWELVE
+        self.context.has_many_sites() && self.context.stage() == Stage::Settled && frontier.has_late_lane()
     }
 
     /// How much longer than usual the next ping from `site` may take.

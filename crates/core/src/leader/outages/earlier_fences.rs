@@ -13,7 +13,10 @@ use crate::site::SiteState;
 pub(in crate::leader) fn lift_earlier_fences(context: &Context, state: &SiteState, pending: &mut Pending) {
     let frontier = &state.frontier;
     let fenced: Sites = state.outbox.holders.iter().filter(|(_, it)| it.has_fences).map(|(&site, _)| site).collect();
-    let may_keep = context.plan.settings.outages == OutagePolicy::Carry && context.stage() == Stage::Settled;
+    // The entry with which a site leaves an earlier format says that it has none.
+    let may_keep = context.plan.settings.outages == OutagePolicy::Carry
+        && context.stage() == Stage::Settled
+        && frontier.changes.course.format >= tidemark_base::Formats::KNOWN.oldest;
     let granted = frontier.asked.iter().filter(|_| may_keep).flat_map(|asked| asked.granted_standing());
     let kept = BTreeSet::from_iter(granted.filter_map(|(id, it)| {
         let holding = context.holding(it.fragment).filter(|holding| holding.is_writable())?;

@@ -13,7 +13,7 @@ mod recent;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Format, Moment, SiteId, Tick};
+use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::message::{Body, Keepsake, Progress};
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
@@ -247,10 +247,7 @@ impl Sender {
                 continue;
             }
             let cursor = self.cursors.get_mut(&holder).expect("a holder is due only while it has a cursor");
-            // A relay of an earlier release would drop the tags.
-            let can_tag = || {
-                state.frontier.changes.course.format >= Format::TWELVE && contacts.relay_keys(holder).theirs.is_some()
-            };
+            let can_tag = || contacts.relay_keys(holder).theirs.is_some();
             if cursor.route.allow_relays(now, self.context.notary.is_none() || can_tag()) && cursor.reseed.is_none() {
                 cursor.rewind(now, &state.outbox);
             }

@@ -8,7 +8,7 @@ mod sending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, Format, Position, Stop, Tick, Workload, encoding};
+use tidemark_base::{Access, Position, Stop, Tick, Workload, encoding};
 use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, Refusal, Snapshot, Step, View};
 use tidemark_executor::{Call, End, Identity, Input, Program, Report, Statement, catch_panic, grantee_of, rights_of};
 use tidemark_sql::replication::{
@@ -56,9 +56,6 @@ impl<H: Host> Session<H> {
             let message = "a replication command cannot run inside a transaction block, \
                            except that one with SNAPSHOT 'use' must be the first in its block";
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message).into());
-        }
-        if self.host().view().is_some_and(|view| view.format() < Format::TWELVE) {
-            return Err(SqlError::unsupported("replication before format 12", "Run `tidemark upgrade` first.").into());
         }
         let tag = match command {
             ReplicationCommand::IdentifySystem => self.identify_system().await.map(|()| "IDENTIFY_SYSTEM")?,

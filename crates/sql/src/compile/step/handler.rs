@@ -12,7 +12,6 @@ use crate::syntax::tree::Name;
 impl Body<'_, '_> {
     /// `body`, whose writes are undone if it fails in a way that one of the `written` handlers takes.
     pub(super) fn attempt(&mut self, body: Vec<Step>, written: &[tree::Handler]) -> Result<Step> {
-        self.compiler.catalog.require_format_12("EXCEPTION")?;
         let caught = self.compiler.allocate(CAUGHT_FIELDS);
         for (name, slot) in [("sqlstate", caught), ("sqlerrm", caught + 1)] {
             let place = Place { slot, constant: true, ..self.compiler.place(name, Type::Text, Modifier::None) };

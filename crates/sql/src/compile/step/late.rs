@@ -84,7 +84,6 @@ fn loose_record(variable: &Variable) -> Option<&Place> {
 impl Compiler<'_> {
     /// For a body whose steps are compiled late.
     pub(super) fn may_do_anything(&mut self) -> Result {
-        self.catalog.require_format_12("EXECUTE or DDL in a function or in DO")?;
         let unit = &mut self.unit;
         unit.is_dynamic = true;
         (unit.draws, unit.reads_sequences, unit.reads_feed_or_draw, unit.calls_advisory_locks) =

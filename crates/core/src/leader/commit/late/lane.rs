@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidemark_base::{Format, Fragment, Lane, Position, Span};
+use tidemark_base::{Fragment, Lane, Position, Span};
 use tidemark_wire::promises::Sites;
 
 use super::fences::LateFences;
@@ -17,7 +17,7 @@ use crate::leader::commit::environment::{Decision, Environment};
 use crate::leader::commit::leases::Leases;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::{Blocker, Waiting};
-use crate::leader::time::lanes::phases::{Phases, late_places};
+use crate::leader::time::lanes::phases::Phases;
 use crate::leader::time::lanes::turns::{TurnWanted, Turns};
 use crate::rules::Covered;
 use crate::run::Ran;
@@ -27,7 +27,7 @@ pub(in crate::leader) struct LateLane {
     context: Arc<Context>,
     pub phases: Phases,
     /// The format that its stops are placed by, and the stretch of its phases.
-    timetable: Option<(Format, u8)>,
+    timetable: Option<u8>,
     pub fences: LateFences,
     pub terms: Terms,
     pub turns: Turns,
@@ -42,15 +42,15 @@ impl LateLane {
 
     /// Says whether the stops have moved.
     pub fn follow_timetable(&mut self, frontier: &Frontier) -> bool {
-        let (format, stretch) = (frontier.changes.course.format, frontier.choice.stretch());
-        let before = self.timetable.replace((format, stretch));
-        if before != Some((format, stretch)) {
-            let places = late_places(&self.context, format);
+        let stretch = frontier.choice.stretch();
+        let before = self.timetable.replace(stretch);
+        if before != Some(stretch) {
+            let places = self.context.plan.places_of_stops();
             self.phases = self.phases.with_places(&self.context, &places).stretched(&self.context, stretch);
             self.fences.phases = self.phases;
             self.turns.move_stops(self.phases, places);
         }
-        before.is_some_and(|before| before != (format, stretch))
+        before.is_some_and(|before| before != stretch)
     }
 
     /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.

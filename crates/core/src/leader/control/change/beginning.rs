@@ -36,9 +36,6 @@ pub(super) fn begin(
     if plan.placement.is_retired(site) {
         return Err(format!("{name} cannot coordinate its own retirement"));
     }
-    if plan.settings.accepts_writes.is_some() && format < Format::TWELVE {
-        return Err("[accepts_writes] needs format 12; run `tidemark upgrade` first".into());
-    }
     let placement = old.placement.followed_by(plan.placement.spec().clone());
     let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
     let new = if new.is_same_as(&old) { old.renewed_as(&new) } else { new };

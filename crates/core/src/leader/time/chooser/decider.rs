@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Format, LanePolicy, Moment, Summary, TableId};
+use tidemark_base::{LanePolicy, Moment, Summary, TableId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
 use super::awaiting::{Awaiting, Evidence};
@@ -152,7 +152,7 @@ impl Decider {
     fn with_steady(&mut self, now: Moment, choice: LaneChoice, frontier: &Frontier, awaiting: &Awaiting) -> LaneChoice {
         let is_wanted = |table: TableId| awaiting.unawaited.contains(&table.layout) && !frontier.is_dropped(table);
         let steady = self.steadiness.judge(now, choice.steady.as_ref(), &awaiting.summaries, is_wanted);
-        LaneChoice { steady: steady.filter(|_| frontier.changes.course.format >= Format::TWELVE), ..choice }
+        LaneChoice { steady, ..choice }
     }
 
     fn look(

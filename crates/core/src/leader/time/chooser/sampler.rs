@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Detail, Format, Fragment, LayoutId, Mode, Moment, SiteId, Summary, TableId};
+use tidemark_base::{Detail, Fragment, LayoutId, Mode, Moment, SiteId, Summary, TableId};
 use tidemark_wire::traffic::{LaneChoice, RemoteRead, Shape, SummaryChanges, Traffic};
 
 use crate::context::Context;
@@ -161,7 +161,7 @@ impl Sampler {
         };
         let (choice, is_of_table) = (&frontier.choice, |(table, _): &&(TableId, Summary)| *table == fragment.table);
         choice.candidates.iter().filter(is_of_table).for_each(|(_, summary)| count(&mut self.traffic.changes, summary));
-        if frontier.changes.course.format >= Format::TWELVE && self.context.users_of_rows(fragment).next().is_some() {
+        if self.context.users_of_rows(fragment).next().is_some() {
             let (changes, existence) = (self.traffic.summary_changes.get_or_insert_default(), Summary::default());
             let listed = choice.steady.iter().flat_map(BTreeMap::keys).filter(is_of_table).map(|(_, summary)| summary);
             listed.filter(|it| **it != existence).chain([&existence]).for_each(|summary| count(changes, summary));

@@ -23,7 +23,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Format, Lane, Tick};
+use tidemark_base::{Lane, Tick};
 
 use crate::context::Context;
 
@@ -41,14 +41,6 @@ pub(in crate::leader) struct Phases {
     head_start: u64,
     /// Turns are taken in one phase in this many. It is odd, so that those phases alternate too.
     spacing: u64,
-}
-
-/// By a site's index: its place among the late lane's stops in an even phase. All sites change over when they hear of the format.
-pub(in crate::leader) fn late_places(context: &Context, format: Format) -> Vec<usize> {
-    match format >= Format::TWELVE {
-        true => context.plan.places_of_stops(),
-        false => Vec::from_iter(0..context.placement().site_count()),
-    }
 }
 
 /// Which way the stops must run in the phase in which a transaction takes its turn.
@@ -80,7 +72,7 @@ impl Phases {
         Self { head_start: if lane == Lane::Early { margin } else { 0 }, ..late }
     }
 
-    /// With the sites' stops at these [places](late_places).
+    /// With the sites' stops at these [places](tidemark_base::Plan::places_of_stops).
     pub fn with_places(self, context: &Context, places: &[usize]) -> Self {
         Self { index: places[context.placement().index(context.site)], ..self }
     }
