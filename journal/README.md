@@ -63,7 +63,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One control log](control-log.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Two jobs that operators still cannot do](absent-ports-and-growing-sites.md)
-- [Leaving format 10](leaving-format-10.md)
+- [Leaving format 10](leaving-format-10.md), and [format 11](leaving-format-11.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Reading files as people save them](reading-files.md)
 - [A request id travels with its transaction](ids-with-their-transactions.md), and [requests that JDBC cuts](cut-requests.md)

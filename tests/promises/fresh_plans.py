@@ -199,8 +199,7 @@ with contextlib.ExitStack() as stack:
     [it.start() for it in threads]
     plan = ["kill A", "stop A", "stop A", "pause A", "restart A", "kill B", "pause B", "apply", "cut A B"]
     plan += ["slow A 300", "slow B 300", "slow A 1100", "partition A B,C", "partition B A,C"]
-    # In format 11 that hint waives freshness.
-    plan += [] if EARLIER else ["cover stop", "cover kill", "cover restart"]
+    plan += ["cover stop", "cover kill", "cover restart"]
     dice.shuffle(plan)
     try:
         for fault in ["slow A 300"] if IS_CONTROL else plan:

@@ -125,6 +125,7 @@ def fill(cluster):
         "ALTER TABLE bookings DROP spare, ADD paid boolean NOT NULL DEFAULT true",
         "CREATE INDEX bookings_by_customer ON bookings (customer)",
     )
+    cluster.do("A", *(HERE / "objects.sql").read_text().split("\n\n"))
     unready = "SET tidemark.max_lag = 0; SELECT count(*) FROM tidemark.indexes WHERE state <> 'ready'"
     wait_until(lambda: all(cluster.do(site, unready) == ["[0]"] for site in "ABCDE"))
 
@@ -193,6 +194,7 @@ def record_everything(cluster):
         assert cluster.record("row", SURVIVORS, [f"SELECT * FROM {table} ORDER BY 1"])
         cluster.record("version", SURVIVORS, [f"SELECT *, _version FROM {table} ORDER BY 1"])
         cluster.record("feed", SURVIVORS, [feed_of(table, home)])
+    record_objects(cluster)
     ours = "IN ('public', 'office')"
     for sql in [
         "SELECT * FROM office.refs ORDER BY id",
@@ -222,6 +224,22 @@ def record_everything(cluster):
     ]:
         answer = cluster.record(kind, [site], [sql], user)
         assert answer == [expected], (sql, answer)
+
+
+def record_objects(cluster):
+    """Those of objects.sql."""
+    for kind, sql, expected in [
+        ("row", "SELECT * FROM office.parcels ORDER BY id", "[1,held,2,(Oslo,5),{booked},4]"),
+        ("row", "SELECT * FROM office.parcel_log ORDER BY id", "[1]"),
+        ("row", "SELECT * FROM office.parcel_count", "[3]"),
+        ("index", "SELECT id FROM office.parcels WHERE lower((stop).town) = 'lima'", "[2]"),
+        ("index", "INSERT INTO office.parcels VALUES (9, 'booked', 1, '(OSLO,1)')", "!23505"),
+        ("schema", "INSERT INTO office.parcels VALUES (9, 'held', 0)", "!23514"),
+        ("schema", "INSERT INTO office.parcels VALUES (13, 'held', 1)", "!P0001"),
+        ("schema", "SELECT pubname, tablename FROM pg_publication_tables", "[warehouse,parcels]"),
+    ]:
+        answer = cluster.record(kind, ["A"], [sql])
+        assert answer[0] == expected, (sql, answer)
 
 
 def record_fragment(cluster, table, owner, holders):
@@ -350,7 +368,7 @@ class Cluster:
             for path in [top, *top.rglob("*")]:
                 inner = path.relative_to(self.folder)
                 # These name this machine's paths, and nothing reads them at a start.
-                if {"logs", "stalls", "endpoints.json"}.intersection(inner.parts) or path.name.startswith("LOG"):
+                if {"logs", "stalls", "endpoints.json", "origin"}.intersection(inner.parts) or path.name.startswith("LOG"):
                     continue
                 entry, contents = tarfile.TarInfo(f"{name}/{inner}"), b"" if path.is_dir() else path.read_bytes()
                 assert bytes(self.folder) not in contents, path

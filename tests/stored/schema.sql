@@ -9,7 +9,7 @@ CREATE TABLE unanswered (port text, id int, papers text, PRIMARY KEY (port, id))
 CREATE TABLE traffic (lane text, site text, n int, PRIMARY KEY (lane, site, n));
 CREATE TABLE kinds (port text PRIMARY KEY, b boolean, s smallint, i int, l bigint, n numeric(6, 2), r real, f double precision,
                     t varchar(9), u uuid, d date, local timestamp, at timestamptz, span interval, data bytea, raw json, doc jsonb,
-                    tags text[], numbers int[]);
+                    tags text[], numbers int[]) WITH (tidemark.owner_column = 'port');
 CREATE TABLE customers (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name varchar(20) UNIQUE);
 CREATE TABLE keyless (remark varchar(20));
 CREATE TABLE rewritten (id int PRIMARY KEY, amount int);

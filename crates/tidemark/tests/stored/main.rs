@@ -25,8 +25,8 @@ const BOOKINGS: [(&str, &str, &str); 7] = [
     ("LANE", "B", "C"),
 ];
 
-/// In formats 7, 9, 10 and 11.
-const RELEASES: [&str; 4] = ["d723344f", "7c3033ae", "d253b174", "9dc97aed"];
+/// In formats 7, 9, 10, 11 and 12.
+const RELEASES: [&str; 5] = ["d723344f", "7c3033ae", "d253b174", "9dc97aed", "d35c3701"];
 
 #[test]
 fn a_stopped_cluster_opens_whole() {
@@ -160,7 +160,7 @@ fn a_port_is_not_replaced_while_its_requests_from_format_10_could_run_again() {
 
 #[test]
 fn an_encrypted_continuous_backup_restores_whole() {
-    ["d253b174", "9dc97aed"].into_iter().for_each(restore_continuous);
+    ["d253b174", "9dc97aed", "d35c3701"].into_iter().for_each(restore_continuous);
 }
 
 fn restore_continuous(release: &str) {
@@ -174,7 +174,7 @@ fn restore_continuous(release: &str) {
 #[test]
 fn a_deployed_cluster_that_was_changed_starts_on_its_first_files() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/stored");
-    for release in ["d723344f", "d253b174", "9dc97aed"] {
+    for release in ["d723344f", "d253b174", "9dc97aed", "d35c3701"] {
         let words = ["open", env!("CARGO_BIN_EXE_tidemark"), &format!("{folder}/{release}-deployed.tar.xz")];
         archive::succeed(Command::new(format!("{folder}/deployed.py")).args(words));
     }
