@@ -11,14 +11,14 @@ use anyhow::{Context, bail, ensure};
 use ring::digest;
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Row;
-use tidemark_sql::{TableParts, literal, qualified_name};
+use tidemark_sql::{DUMP_EDITION, TableParts, literal, qualified_name};
 
 use super::a4fe59d;
 use super::last_writes::Gap;
 use super::requests::RequestIds;
 
-/// A program that knows only format 1 would silently leave out what it has never heard of, and so must refuse this one.
-const FORMAT: u32 = 2;
+/// It rises with each new kind of object, since an earlier program would silently leave that out, and so must refuse the backup.
+const FORMAT: u32 = 1 + DUMP_EDITION;
 /// How far above the old cluster's versions a restore starts: more transactions than can have changed any one row there, also
 /// after the backup.
 const VERSION_STEP: u64 = 1 << 40;

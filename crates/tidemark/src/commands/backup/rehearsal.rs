@@ -11,6 +11,7 @@ use tidemark_base::{
     SchemaBarrier, Scratch, SiteId, Span, Stop,
 };
 use tidemark_harness::Failure;
+use tidemark_sql::setting::DIRECT_CONNECTION;
 use tidemark_sql::{Command, Engine, Error};
 use tidemark_value::{Context, Timestamp, Value};
 
@@ -44,7 +45,11 @@ pub fn flaws(manifest: &Manifest, names: &BTreeSet<String>, founder: &str) -> an
     }
     let again = Manifest::new(String::new(), rebuild.destination.texts(SCHEMA_QUERY, &[])?)?;
     // A restore takes that from a foreign key whose parents may be missing.
-    let essence = |statement: &'_ str| statement.trim_end_matches(" NOT VALID").to_owned();
+    let essence = |statement: &'_ str| {
+        let parts = statement.trim_end_matches(" NOT VALID").split(" ; ");
+        // A role may have that from a release in which it had an effect. It is not stored again.
+        Vec::from_iter(parts.filter(|part| !part.contains(&format!(" SET {DIRECT_CONNECTION} = "))).map(str::to_owned))
+    };
     let again = BTreeSet::from_iter(again.schema.iter().map(|it| (&it.kind, &it.name, essence(&it.statement))));
     // What an earlier release has stored with a search path comes back with the schemas written into it instead.
     let has_path = |statement: &str| {
