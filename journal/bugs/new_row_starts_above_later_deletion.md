@@ -1,12 +1,13 @@
-# A new row's version can count a deletion that comes later (open)
+# A new row's version counted a deletion that comes later
 
-**How it showed.** Once in 448,120 checks of `verify --beside`, among 100 ports on separate machines at `a395f9a8`. A new row had version 3, although the first deletion from that table and owner stood 0.2 s later in the serial order, in the other lane.
+**Found by.** `verify --beside`, once in 448,120 checks among 100 ports. An independent test then staged it seven times in ten.
 
-**Cause, by reading.** `Frontier::deleted` keeps the highest deleted version with no position. An early deletion is logged ahead of the late clock, so a late insert that runs after it starts above it.
+**How it showed.** A new row had version 3, although the first deletion from that table and owner stood 0.2 s later in the serial order, in the other lane. It was never too low.
 
-**What it costs.** The number is higher than [the manual](../../docs/tables.md#row-versions) says, and the same at every copy. It is never too low, so no compare-and-set can win by it, and no write is lost.
+**Cause.** The frontier kept the highest deleted version with no position. An early deletion is logged ahead of the late clock, so a late insert that ran after it started above it.
 
-**Why it is open.** It was found just before the release. The floor would need a position, or else such an insert would have to run early, and both change what a booking does.
-`check_first_version` in `verify` is left as strict, so it can fail on this if a table's first deletion meets an insert in the other lane.
+**Fix.** The frontier also keeps the position of a fragment's first deletion, while that is ahead of the present. A row that is inserted before it starts at 1. That is all that the manual promises: after any deletion a row may start anywhere above the versions deleted so far. We had thought that every deletion would need a position.
 
-**Test.** It has no script: the insert must run after the deletion is logged, and before it is answered.
+**Cost.** One more look-up for each deletion that is applied, and for each new row. The field is new in the saved state, and d35c3701 skips it.
+
+**Test.** `tests/defects/bookings/new_row_starts_above_later_deletion.py`.

@@ -34,6 +34,8 @@ pub(crate) struct NetworkTime {
     is_shared: bool,
     /// The offset of the time that a leader goes by until this one is shared. See [`Self::lead_provisionally`].
     provisional: Option<u64>,
+    /// See [`Self::note_log`].
+    undated_through: Option<Tick>,
     /// How many of [`SETTLING_READINGS`] are left.
     settling: u16,
     started: Moment,
@@ -48,6 +50,7 @@ impl NetworkTime {
             wall_offset: offset,
             is_shared: false,
             provisional: None,
+            undated_through: None,
             settling: 0,
             started: now,
             wall_read_at: now,
@@ -56,6 +59,23 @@ impl NetworkTime {
 
     pub fn at(self, moment: Moment) -> Tick {
         Tick(moment.0.wrapping_add(self.offset))
+    }
+
+    /// How long ago `tick` was. If that cannot be told, it is all the time that there has been.
+    pub fn age(self, now: Moment, tick: Tick) -> Duration {
+        self.at(now).since(if self.can_date(tick) { tick } else { Tick(0) })
+    }
+
+    pub fn can_date(self, tick: Tick) -> bool {
+        self.undated_through.is_none_or(|last| tick > last)
+    }
+
+    /// Takes in how far the site's log has `reached`. If the wall clock is behind that, and is all that this node has, then nothing says
+    /// how long the site was down. Its time goes on from the log, so what is no later than that may be of any age.
+    pub fn note_log(&mut self, now: Moment, reached: Tick) {
+        if !self.is_shared && reached.since(self.wall(now)) > LEAD_MAX {
+            self.undated_through = Some(reached);
+        }
     }
 
     /// What this machine's wall clock shows.
@@ -130,7 +150,7 @@ impl NetworkTime {
     }
 
     /// No reading has come, and a leader cannot tell a wrong wall clock from a long downtime. So it goes on from where its site's `clock`
-    /// stopped, which commits it to nothing. Lags are still measured by the wall clock, so they are not understated.
+    /// stopped, which commits it to nothing. Lags are still measured by the wall clock, unless that is [behind](Self::note_log).
     pub fn lead_provisionally(&mut self, now: Moment, clock: Tick) {
         self.provisional = Some(clock.0.wrapping_sub(now.0));
         self.offset = self.at(now).max(clock).0.wrapping_sub(now.0);
@@ -196,6 +216,21 @@ mod tests {
             assert!(members[0].at(moments[0]) > std::mem::replace(&mut latest, members[0].at(moments[0])));
         }
         assert!(latest.0 <= now + 2 * WOBBLE, "{} µs ahead", latest.0 - now);
+    }
+
+    #[test]
+    fn what_was_logged_before_a_start_with_a_slow_clock_has_no_known_age() {
+        let (hour, now) = (Duration::from_secs(3600), Moment(0));
+        let stopped = Tick(0) + 1000 * hour;
+        for (wall, is_dated) in [(stopped - hour, false), (stopped + hour, true)] {
+            let mut time = NetworkTime::from_wall(now, wall);
+            time.note_log(now, stopped);
+            time.lead_provisionally(now, stopped);
+            assert!(time.age(now, stopped) >= hour);
+            time.trust_wall(now, stopped);
+            time.note_log(now + hour, stopped + hour);
+            assert_eq!([stopped, stopped.next()].map(|tick| time.can_date(tick)), [is_dated, true]);
+        }
     }
 
     #[test]

@@ -521,6 +521,7 @@ impl Node {
             if let Some((retention, leader)) = batch.retention.as_mut().zip(self.leader.as_ref()) {
                 retention.settled = retention.settled.min(leader.oldest_overlaid());
             }
+            self.time.note_log(now, self.replica.state.frontier.clock(tidemark_base::Lane::Early));
             let view = self.replica.seal(&mut batch, self.time);
             let outcomes = self.gateway.take_answers(now, view.position());
             self.storage.has_unreleased |= !outcomes.is_empty();

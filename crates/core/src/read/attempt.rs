@@ -79,7 +79,7 @@ impl View {
         at: Position,
         limit: Option<Limit>,
     ) -> Result<(), Refusal> {
-        let lag = self.time.at(now).since(at.tick);
+        let lag = self.time.age(now, at.tick);
         if request.freshness.after.is_some_and(|after| self.frontier.changes.lacks(after)) {
             return Err(Refusal::Behind { owner: None, site: self.site(), lag });
         }
@@ -99,7 +99,10 @@ impl View {
 
     pub(crate) fn is_recent_enough(&self, now: Moment, request: ReadRequest, at: Position) -> bool {
         let floor = request.freshness.floor(self.time.at(request.began));
-        at >= floor && (at >= request.previous || self.has_stalled(now, at))
+        let goes_by_clocks = request.freshness.max_lag.is_some() && !request.freshness.wants_present();
+        at >= floor
+            && (!goes_by_clocks || self.time.can_date(at.tick))
+            && (at >= request.previous || self.has_stalled(now, at))
     }
 
     /// Whether a copy that sends a read back to `at` is further behind than a healthy one gets.
@@ -115,7 +118,7 @@ impl View {
         value: T,
     ) -> Answer<T> {
         let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
-        let lag = self.time.at(request.allowing_for(time_lead).began).since(at.tick);
+        let lag = self.time.age(request.allowing_for(time_lead).began, at.tick);
         Answer { value, position: at, lag, time_lead, went_back_for, copies_read: CopiesRead::default() }
     }
 }

@@ -243,7 +243,7 @@ impl View {
             complete_through = self.retention.readable_at_or_before(limit.through).unwrap_or(limit.through);
         }
         let lag_ms =
-            self.time.at(now + self.time_lead(fragment)).since(complete_through.tick).as_micros().div_ceil(1000) as u64;
+            self.time.age(now + self.time_lead(fragment), complete_through.tick).as_micros().div_ceil(1000) as u64;
         let suspended = holding.eager_peers.iter().copied().filter(|it| self.frontier.suspended.contains(it)).collect();
         Some(CopyState { mode: placement.shown_mode(fragment.owner, holding), complete_through, lag_ms, suspended })
     }

@@ -384,7 +384,7 @@ impl<'a> Run<'a> {
     /// For a new row, whose id this very transaction may have deleted at another owner.
     fn first_number(&mut self, key: &[u8], above: Above) -> u64 {
         let fragment = Fragment::of(key);
-        let number = self.numbering.first_number(self.frontier, fragment, above);
+        let number = self.numbering.first_number(self.frontier, fragment, above, self.at);
         if above == Above::Fragment {
             return number;
         }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, LayoutId, Placement};
+use tidemark_base::{Fragment, LayoutId, Placement, Position};
 
 use crate::site::Frontier;
 
@@ -43,8 +43,10 @@ pub(super) enum Above {
 }
 
 impl Above {
-    fn first_number(self, frontier: &Frontier, fragment: Fragment) -> u64 {
+    fn first_number(self, frontier: &Frontier, fragment: Fragment, at: Position) -> u64 {
         match self {
+            Self::Fragment if frontier.deletes_only_after(at, fragment) => 1,
+            Self::Table if frontier.deletes_from_table_only_after(at, fragment.table) => 1,
             Self::Fragment => frontier.first_version_number(fragment),
             Self::Table => frontier.highest_deleted_from(fragment.table) + 1,
         }
@@ -52,8 +54,8 @@ impl Above {
 }
 
 impl Numbering {
-    pub(super) fn first_number(&mut self, frontier: &Frontier, fragment: Fragment, above: Above) -> u64 {
-        let number = above.first_number(frontier, fragment);
+    pub(super) fn first_number(&mut self, frontier: &Frontier, fragment: Fragment, above: Above, at: Position) -> u64 {
+        let number = above.first_number(frontier, fragment, at);
         if is_shown(fragment) && !self.0.contains(&(fragment, above, number)) {
             self.0.push((fragment, above, number));
         }
@@ -64,23 +66,25 @@ impl Numbering {
         self.0.iter().any(|&(it, ..)| it == fragment)
     }
 
-    pub fn holds(&self, frontier: &Frontier) -> bool {
+    pub fn holds(&self, frontier: &Frontier, at: Position) -> bool {
         #[cfg(debug_assertions)]
         if crate::Mistake::OverlookDeletions.is_planted() {
             return true;
         }
-        self.0.iter().all(|&(fragment, above, number)| number >= above.first_number(frontier, fragment))
+        self.0.iter().all(|&(fragment, above, number)| number >= above.first_number(frontier, fragment, at))
     }
 
     /// Adds those of `spoilt` that do not hold.
-    pub fn add_overtaken(&mut self, spoilt: &Self, frontier: &Frontier) {
-        self.0
-            .extend(spoilt.0.iter().copied().filter(|&(it, above, number)| number < above.first_number(frontier, it)));
+    pub fn add_overtaken(&mut self, spoilt: &Self, frontier: &Frontier, at: Position) {
+        self.0.extend(
+            spoilt.0.iter().copied().filter(|&(it, above, number)| number < above.first_number(frontier, it, at)),
+        );
     }
 
     /// Has the next run, whose own copy `frontier` is, start so high that further deletions do not spoil it too.
     pub fn leave_headroom(&self, frontier: &mut Frontier) {
-        let starts = self.0.iter().map(|&(it, above, _)| (it, above.first_number(frontier, it) + HEADROOM));
+        let starts =
+            self.0.iter().map(|&(it, above, _)| (it, above.first_number(frontier, it, Position::MAX) + HEADROOM));
         for (fragment, start) in Vec::from_iter(starts) {
             frontier.skip_version_numbers(fragment, start.saturating_sub(frontier.first_version_number(fragment)));
         }

@@ -3,6 +3,7 @@
 //! This is all that the read rule needs, and [`Frontier::limit`] applies it. Every member has one for the
 //! committed log; the leader has a second that runs ahead, through the entries that it has proposed.
 
+mod deletions;
 mod schema_rows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,9 @@ pub(crate) struct Frontier {
     /// The highest `_version` that a deletion in each fragment has had. A new row starts above it.
     #[cbor(n(7), with = "adapter")]
     deleted: Arc<BTreeMap<Fragment, u64>>,
+    /// For those of these fragments whose every deletion may still be ahead of the present, the position of the first.
+    #[cbor(n(31), with = "adapter", default)]
+    first_deletions: Arc<BTreeMap<Fragment, Position>>,
     #[n(8)]
     site: SiteId,
     #[cbor(n(9), with = "adapter")]
@@ -120,6 +124,7 @@ impl Frontier {
             asked: None,
             cover: None,
             deleted: Arc::default(),
+            first_deletions: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
             unawaited_notes: UnawaitedNotes::default(),
@@ -195,20 +200,6 @@ impl Frontier {
 
     pub fn inbox(&self, writer: SiteId) -> &Inbox {
         self.inboxes.get(writer)
-    }
-
-    pub fn first_version_number(&self, fragment: Fragment) -> u64 {
-        self.deleted.get(&fragment).unwrap_or(&0) + 1
-    }
-
-    /// The highest `_version` that a deletion from any owner's rows has had, or zero.
-    pub fn highest_deleted_from(&self, table: TableId) -> u64 {
-        let [first, last] = [0, u16::MAX].map(|it| Fragment { table, owner: OwnerId(it) });
-        self.deleted.range(first..=last).map(|(_, &number)| number).max().unwrap_or(0)
-    }
-
-    pub fn skip_version_numbers(&mut self, fragment: Fragment, count: u64) {
-        *Arc::make_mut(&mut self.deleted).entry(fragment).or_default() += count;
     }
 
     /// Applies the read rule: `None` if this site's copy is complete through `at` for `read`, or else the lowest obstacle.
@@ -508,10 +499,6 @@ impl Frontier {
         placement.sites().filter(|&site| site != self.site && self.is_home(placement, site)).collect()
     }
 
-    pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool) {
-        Arc::make_mut(&mut self.deleted).retain(|&fragment, _| !is_gone(fragment));
-    }
-
     fn forget_late_terms(&mut self, is_gone: impl Fn(Fragment) -> bool) {
         for inbox in self.inboxes.iter_mut().filter(|inbox| inbox.promises.late.keys().copied().any(&is_gone)) {
             Arc::make_mut(&mut inbox.promises.late).retain(|&fragment, _| !is_gone(fragment));
@@ -626,13 +613,6 @@ impl Frontier {
         chunk.end.iter().for_each(|end| self.note_deletions(&end.deleted));
     }
 
-    fn note_deletions(&mut self, deleted: &[(Fragment, u64)]) {
-        for &(fragment, number) in deleted {
-            let highest = Arc::make_mut(&mut self.deleted).entry(fragment).or_default();
-            *highest = number.max(*highest);
-        }
-    }
-
     fn reseed(
         &mut self,
         placement: &Placement,
@@ -686,8 +666,8 @@ impl Frontier {
 
     fn note_writes(&mut self, update: &Update) {
         for summary in update.staged() {
-            if summary.deleted >= self.first_version_number(summary.fragment) {
-                Arc::make_mut(&mut self.deleted).insert(summary.fragment, summary.deleted);
+            if summary.deleted > 0 {
+                self.note_deletion(summary.fragment, summary.deleted, update.position);
             }
         }
         for write in &update.writes {
@@ -700,8 +680,8 @@ impl Frontier {
             {
                 Arc::make_mut(&mut self.receipts.get_or_insert_default().0).insert((issuer, fragment));
             }
-            if write.operation == Operation::Delete && write.number >= self.first_version_number(fragment) {
-                Arc::make_mut(&mut self.deleted).insert(fragment, write.number);
+            if write.operation == Operation::Delete {
+                self.note_deletion(fragment, write.number, update.position);
             }
         }
     }

@@ -122,7 +122,7 @@ impl Execution {
         };
         let kept = match resumed {
             Resumed::Again(memo) => return run_with(memo),
-            Resumed::Same(ran) | Resumed::Ahead(ran) if !ran.numbering.holds(frontier) => {
+            Resumed::Same(ran) | Resumed::Ahead(ran) if !ran.numbering.holds(frontier, at) => {
                 return run_with(ran.memo.unwrap_or_default());
             }
             Resumed::Same(ran) => Ran { limit, ..*ran },

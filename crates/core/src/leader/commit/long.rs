@@ -369,6 +369,8 @@ impl LongRuns {
     pub fn follow_writes(&mut self, pending: &mut Pending) {
         let written = std::mem::replace(&mut pending.written, (!self.transactions.is_empty()).then(Written::default));
         let Some(written) = written else { return };
+        // A run is held against its own position before it commits.
+        let at = pending.frontier.present();
         for long in self.transactions.values_mut() {
             match &mut long.stage {
                 Stage::Optimistic(missed) => {
@@ -379,8 +381,8 @@ impl LongRuns {
                     long.keys_to_hold = Some(std::mem::take(reads)).filter(|_| long.may_hold_keys);
                     long.stage = Stage::Conflicted;
                 }
-                Stage::Prepared(Some(ran), _) if !ran.numbering.holds(&pending.frontier) => {
-                    long.overtaken.add_overtaken(&ran.numbering, &pending.frontier);
+                Stage::Prepared(Some(ran), _) if !ran.numbering.holds(&pending.frontier, at) => {
+                    long.overtaken.add_overtaken(&ran.numbering, &pending.frontier, at);
                     long.renumberings += 1;
                     long.stage = if long.renumberings > RENUMBERINGS_MAX { Stage::Conflicted } else { Stage::New };
                 }

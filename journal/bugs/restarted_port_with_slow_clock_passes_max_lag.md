@@ -1,0 +1,15 @@
+# A port that restarted with a slow clock passed a 27 s old read under `max_lag = 10s`
+
+**Found by.** An independent test of the manual's admitted limits.
+
+**How it showed.** The port was cut off, and its clock was an hour behind. It reported almost no lag, and gave no WARNING.
+
+**Cause.** Its time went on from its log, so its downtime counted for nothing.
+
+**Fix.** A node whose wall clock is more than 10 s behind its log, before it has heard any other, notes that nothing up to there can be dated. Such a position is reported as old as time itself, and no `max_lag` but 0 takes it. That outlasts a `resume`, and ends for each copy when its owner's marks come.
+
+**What is left.** A clock that is slow by less than the downtime plus 10 s is not behind the log. The node then has the same disk and the same readings as after a shorter stop with a right clock, so no rule can tell the two apart without refusing every bounded read at a restarted port that is cut off.
+
+**Cost.** Reads under `max_lag` are refused at such a port however wide the bound is.
+
+**Test.** `tests/defects/bookings/restarted_port_with_slow_clock_passes_max_lag.py`, and a unit test in `network_time.rs`.
