@@ -271,6 +271,11 @@ impl<'run> Catalog<'run> {
         self.write(key(TABLE, &table.name), &Entry::of_table(table))
     }
 
+    /// Lets `name` mean `table`, whatever that calls itself. The statement must undo this before it ends.
+    pub fn lend_name(&mut self, name: &str, table: Table) -> Result<(), Stop> {
+        self.write(key(TABLE, name), &Entry::of_table(table))
+    }
+
     /// Forgets the name of the primary key that the rows of `table` are stored by, if there is one.
     pub fn free_key_name(&mut self, table: &Table) -> Result<(), Stop> {
         match table.stored_key_name() {

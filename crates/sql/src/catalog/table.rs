@@ -115,6 +115,9 @@ pub struct Table {
     /// Set if it has the rows of a materialized view, whose query is the [`super::View`] of the same name. From format 12 on.
     #[n(28)]
     pub is_populated: Option<bool>,
+    /// Set only within the statement that copies its rows to new storage, so it is never committed.
+    #[n(45)]
+    pub is_being_rewritten: Option<bool>,
     /// From format 12 on. See [`Self::triggers`].
     #[n(42)]
     pub triggers: Option<Vec<super::Trigger>>,
@@ -281,6 +284,7 @@ impl Table {
             given_ids: None,
             triggers: None,
             is_populated: None,
+            is_being_rewritten: None,
             on_commit: None,
             follows_other_feed: false,
         }

@@ -29,7 +29,7 @@ impl Compiler<'_> {
         let scope = self.scopes.pop().expect("pushed above");
         let (slots, owner) = (self.slots_for_write(&scope.relations), scope.relations[0].first + table.key[0]);
         let outline = self.outlines.change(&sources, filter.clone(), Some(owner), marks);
-        let inputs = self.plan_bare_join(sources, filter, &slots)?;
+        let inputs = self.plan_bare_join(sources, filter, &slots, Some(scope.relations[0].first))?;
         self.finish_write(
             table,
             scope,

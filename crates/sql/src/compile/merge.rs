@@ -42,7 +42,7 @@ impl Compiler<'_> {
         // A row of the source that matches none bears on whichever owner it is inserted for.
         let owner = (!keeps_unmatched).then_some(target.first + table.key[0]);
         let outline = self.outlines.change(&sources, None, owner, marks);
-        let inputs = self.plan_bare_join(sources, None, &slots)?;
+        let inputs = self.plan_bare_join(sources, None, &slots, Some(target.first))?;
         inputs.iter().for_each(|input| self.unit.tables.note_reads(&input.source));
         Ok(Merge { table, row: target.first, inputs, clauses, memos: vec![], outline, reaches: vec![] })
     }

@@ -8,7 +8,7 @@ use tidemark_base::{Detail, Summary};
 
 use crate::catalog::Table;
 use crate::counters::is_number;
-use crate::plan::{Comparison, Expr, Needs, NumberUse, Scan, Slot, Use};
+use crate::plan::{Comparison, Expr, Needs, NumberUse, Purpose, Scan, Slot, Use};
 
 /// The other operand is copied, and computed once more for each scan, so it must be small.
 const OPERAND_NODES_MAX: usize = 32;
@@ -65,7 +65,9 @@ pub fn numbers<'uses>(
     let number = |(&column, stored_as): (&usize, u16)| {
         let steady = |one: &Use| one.compared.clone().filter(|(_, other)| other.is_steady(vary));
         let compared = Vec::from_iter(uses(column).iter().filter_map(steady));
-        (compared.len() < uses(column).len()).then_some(NumberUse { column, stored_as, compared })
+        let is_exact = uses(column).iter().filter(|one| one.purpose.is_tested).count() > compared.len();
+        let is_shown = uses(column).iter().any(|one| one.purpose.is_shown);
+        is_shown.then_some(NumberUse { column, stored_as, compared, is_exact })
     };
     table
         .stored
@@ -78,7 +80,7 @@ pub fn numbers<'uses>(
 
 /// Those that the `RETURNING` of a write uses, whose row is at this slot.
 pub fn returned_numbers(table: &Table, row: Slot, returning: &[Expr]) -> Vec<NumberUse> {
-    let (mut read, whole) = (Default::default(), [Use { slot: row, compared: None }]);
+    let (mut read, whole) = (Default::default(), [Use { slot: row, compared: None, purpose: Purpose::SHOWN }]);
     returning.iter().for_each(|expr| expr.add_slots_read(&mut read));
     numbers(table, &|column| if read.contains(&(row + column)) { &whole[..] } else { &[] }, &|_| true)
 }

@@ -12,11 +12,13 @@ use crate::run::require_no_deferred_checks;
 use crate::syntax::tree::Name;
 use crate::{Notice, Severity};
 
-/// The old rows go by this name while they are copied. Users can make nothing in its schema.
-const SOURCE: &str = "tidemark.source";
+/// The new storage goes by this name while it is filled. Users can make nothing in its schema.
+const TARGET: &str = "tidemark.target";
 
 /// Replaces the rows of `old` by rows of `new`, which is the same table under another definition. Each column keeps its
-/// values, unless `computed` has an expression for it. One that is new gets its default, and a generated one is computed.
+/// values, unless `computed` has an expression for it. One that is new gets its default, or is generated.
+///
+/// The functions that this calls see the table as it was, and cannot change it.
 pub fn rewrite(
     old: &Table,
     mut new: Table,
@@ -27,33 +29,28 @@ pub fn rewrite(
 ) -> Result {
     let is_kept =
         |&at: &usize| at < old.columns.len() && old.is_in_use(at) && new.is_in_use(at) && !new.is_home_column(at);
-    let columns: Vec<_> =
-        (0..new.columns.len()).filter(is_kept).filter(|&at| new.columns[at].generation.is_none()).collect();
+    let columns: Vec<_> = (0..new.columns.len()).filter(is_kept).collect();
     let value = |&at: &usize| match computed.iter().find(|(column, _)| *column == at) {
         Some((_, expression)) => format!("({expression})"),
         None => quoted(&old.columns[at].name),
     };
     let insert = format!(
         "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM {} AS {} WHERE {}",
-        written_name(&new.name),
+        written_name(TARGET),
         new.column_names(&columns).into_iter().map(quoted).collect::<Vec<_>>().join(", "),
         columns.iter().map(value).collect::<Vec<_>>().join(", "),
-        written_name(SOURCE),
+        written_name(&old.name),
         quoted(own_name(&old.name)),
         proof::written_here_condition(old, catalog),
     );
     renew(old, &mut new, layout, catalog)?;
-    catalog.put_table(Table { name: SOURCE.to_owned(), key_name: String::new(), indexes: vec![], ..old.clone() })?;
     // The caller proves those constraints again that the change bears on.
-    catalog.put_table(Table {
-        checks: vec![],
-        foreign_keys: vec![],
-        triggers: None,
-        accepts_ids: true,
-        ..new.clone()
-    })?;
+    let mut target = Table { checks: vec![], foreign_keys: vec![], triggers: None, accepts_ids: true, ..new.clone() };
+    columns.iter().for_each(|&at| target.columns[at].generation = None);
+    catalog.lend_name(TARGET, target)?;
+    catalog.lend_name(&old.name, Table { is_being_rewritten: Some(true), ..old.clone() })?;
     statement.query(&insert, catalog)?;
-    catalog.remove_table(SOURCE)?;
+    catalog.remove_table(TARGET)?;
     Ok(catalog.put_table(new)?)
 }
 

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use tidemark_base::{Detail, Summary};
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
@@ -158,6 +159,8 @@ pub struct Subquery {
     /// How its plan uses those, and the statement's parameters.
     pub uses: Vec<Use>,
     pub volatile: bool,
+    /// Whether its value is [tested](Purpose). Only the query around it can tell, and that is planned later.
+    pub is_tested: AtomicBool,
     /// Set if it runs once for its whole statement: this slot says whether it has, and the next holds its value.
     pub memo: Option<Slot>,
 }
@@ -168,6 +171,24 @@ pub struct Use {
     pub slot: Slot,
     /// Set if all that matters is whether the value compares in this way with that expression.
     pub compared: Option<(Comparison, Expr)>,
+    pub purpose: Purpose,
+}
+
+/// What becomes of a value. A [counter](crate::counters) that is only shown need not be the true number.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Purpose {
+    pub is_shown: bool,
+    /// A condition or a comparison depends on it.
+    pub is_tested: bool,
+}
+
+impl Purpose {
+    pub const SHOWN: Self = Self { is_shown: true, is_tested: false };
+    pub const TESTED: Self = Self { is_shown: false, is_tested: true };
+
+    pub fn or(self, other: Self) -> Self {
+        Self { is_shown: self.is_shown || other.is_shown, is_tested: self.is_tested || other.is_tested }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

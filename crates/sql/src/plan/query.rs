@@ -360,7 +360,7 @@ pub struct Scan {
     pub numbers: Vec<NumberUse>,
 }
 
-/// A column that could be a [counter](crate::counters), and whose value is used, and not only compared.
+/// A column that could be a [counter](crate::counters), and whose value is shown, and not only tested.
 #[derive(Clone)]
 pub struct NumberUse {
     pub column: usize,
@@ -368,6 +368,8 @@ pub struct NumberUse {
     pub stored_as: u16,
     /// With values that are known when the scan starts.
     pub compared: Vec<(Comparison, Expr)>,
+    /// Whether it is also tested in some other way, so that only the true number will do.
+    pub is_exact: bool,
 }
 
 /// How much of each row a scan uses. Columns go by their numbers in the stored row.

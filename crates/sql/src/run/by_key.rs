@@ -61,7 +61,7 @@ pub fn is_by_key(plan: &Plan) -> bool {
         && needs.as_ref().is_none_or(|needs| needs.compared.is_empty())
         && table.columns.len() <= COLUMNS_MAX
         && !table.awaits_restore
-        && table.is_populated != Some(false)
+        && table.is_populated.is_none()
         && parameters.iter().all(|of| of.user().is_none())
         && plan.routines.is_empty()
         && plan.hidden_version.is_none()

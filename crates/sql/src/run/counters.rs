@@ -8,8 +8,8 @@
 //!   added. So the store, the checks and the protocol only ever see true numbers.
 //! - Of a copy, only the summary is read. The number that is shown is whatever this node has.
 //!
-//! Whatever cannot go by an offset is a conflict: a number that would end on another side of its bound, a deletion, or a use by code
-//! that enforces a rule on the session, such as a definer function. With no offset, all is as it is without counters.
+//! Whatever cannot go by an offset is a conflict: a number that would end on another side of its bound, a deletion, a test that is more than
+//! such a comparison, or a use by code that enforces a rule on the session, such as a definer function. With no offset, all is as it is without counters.
 
 use std::cmp::Ordering;
 
@@ -24,7 +24,7 @@ use super::expr::Values;
 use crate::catalog::{Table, TableColumn};
 use crate::counters::{self, Counter, Shown};
 use crate::error::{Error, Result, fail, sqlstate};
-use crate::plan::{Change, Comparison, NumberUse, Scan, Write};
+use crate::plan::{Change, Comparison, NumberUse, Scan, Write, WriteKind};
 use crate::setting::{COUNTERS, changed};
 
 /// A call relies on the exact numbers of any further rows, since those that it shows travel with its transaction.
@@ -83,6 +83,28 @@ impl Machine<'_> {
         }
     }
 
+    /// Runs what decides by the numbers that it reads, in ways that no scan's plan can show. All of them are exact meanwhile.
+    #[inline]
+    pub fn testing<T>(&mut self, test: impl FnOnce(&mut Self) -> T) -> T {
+        self.tests_under_way += 1;
+        let outcome = test(self);
+        self.tests_under_way -= 1;
+        outcome
+    }
+
+    /// All of a `write` that finds rows is a test, but for what it assigns and returns.
+    fn outside_test_of<T>(&mut self, write: &Write, part: impl FnOnce(&mut Self) -> T) -> T {
+        let all = self.tests_under_way;
+        self.tests_under_way = all.saturating_sub(u32::from(!matches!(write.kind, WriteKind::Insert(_))));
+        let outcome = part(self);
+        self.tests_under_way = all;
+        outcome
+    }
+
+    fn is_exact(&self, used: &NumberUse) -> bool {
+        used.is_exact || self.tests_under_way > 0
+    }
+
     /// What will do instead of `summary`, for the rows of `scan` in the fragment of `key`, if they are copies and it shows a counter.
     #[inline(never)]
     pub fn summary_relied_on(&mut self, scan: &Scan, summary: &Summary, key: &[u8]) -> Result<Option<Summary>> {
@@ -99,6 +121,9 @@ impl Machine<'_> {
     ) -> Result<Option<Summary>> {
         let mut relied_on = None;
         for (counter, used) in counters.iter().filter_map(|it| Some((it, scan.number(it.column)?))) {
+            if self.is_exact(used) {
+                continue;
+            }
             let mut narrower = counter.in_place_of_whole(relied_on.as_ref().unwrap_or(summary), used.stored_as);
             for (comparison, other) in self.comparisons(used)? {
                 counters::keep_enough(&mut narrower, used.stored_as, comparison, &other);
@@ -117,6 +142,10 @@ impl Machine<'_> {
     /// The row that `write` returns. One that it has deleted has no offset, and must not get one.
     #[inline(never)]
     pub fn returned_with_counters(&mut self, write: &Write, returned: &mut Values) -> Result {
+        self.outside_test_of(write, |machine| machine.returned_as_shown(write, returned))
+    }
+
+    fn returned_as_shown(&mut self, write: &Write, returned: &mut Values) -> Result {
         if write.kind.deletes() || write.returned_numbers.is_empty() {
             return self.values(&write.returning, returned);
         }
@@ -129,8 +158,12 @@ impl Machine<'_> {
 
     /// For a row that `FOR UPDATE` has found: whether it has any cause to queue for that.
     pub fn wants_rows(&mut self, scan: &Scan) -> Result<bool> {
-        let shows_counter =
-            self.has_counters && self.counters_of(&scan.table)?.iter().any(|it| scan.number(it.column).is_some());
+        let shows_counter = self.has_counters
+            && self
+                .counters_of(&scan.table)?
+                .iter()
+                .filter_map(|it| scan.number(it.column))
+                .any(|used| !self.is_exact(used));
         self.counting.iter_mut().for_each(|counting| counting.has_locked_row |= shows_counter);
         Ok(!shows_counter)
     }
@@ -155,7 +188,9 @@ impl Machine<'_> {
             let shown = subtract(&truth[offset.column], &offset.value).ok_or_else(|| self.counter_conflict())?;
             self.set(write.row + offset.column, shown);
         }
-        change.assignments.iter().try_for_each(|(_, expr)| self.value(expr).map(|value| values.push(value)))?;
+        self.outside_test_of(write, |machine| {
+            change.assignments.iter().try_for_each(|(_, expr)| machine.value(expr).map(|value| values.push(value)))
+        })?;
         // A subquery has shown the row for the first time, so the values may be made of both numbers.
         if self.offsets(key) != offsets {
             return Err(self.counter_conflict());
@@ -205,10 +240,13 @@ impl Machine<'_> {
         for counter in counters {
             let Some(used) = uses.iter().find(|used| used.column == counter.column) else { continue };
             let (read, comparisons) = (self.slot(row + counter.column).clone(), self.comparisons(used)?);
+            let is_exact = self.is_exact(used);
             let may_stand_in = |shown: &Value| {
                 let agrees =
                     |(how, other): &(Comparison, Value)| how.holds(shown.cmp(other)) == how.holds(read.cmp(other));
-                is_on_same_side(shown, &read, counter.bound) && comparisons.iter().all(agrees)
+                (!is_exact || *shown == read)
+                    && is_on_same_side(shown, &read, counter.bound)
+                    && comparisons.iter().all(agrees)
             };
             let before = self.counting.as_ref().and_then(|it| it.before?.get(key, counter.column));
             let shown = match can_write {
@@ -283,7 +321,10 @@ impl Machine<'_> {
     }
 
     pub(super) fn can_write(&self, key: &[u8]) -> bool {
-        self.access.placement().holding(self.access.site(), Fragment::of(key)).is_some_and(|it| it.is_writable())
+        self.access
+            .placement()
+            .holding(self.access.writing_site(), Fragment::of(key))
+            .is_some_and(|it| it.is_writable())
     }
 
     fn has_offsets(&mut self) -> bool {

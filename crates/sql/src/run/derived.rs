@@ -38,7 +38,10 @@ impl Machine<'_> {
         if *was_populated {
             self.data(delete, ALL, &mut |_, _| Ok(()))?;
         }
-        let count = insert.as_ref().map(|insert| self.data(insert, ALL, &mut |_, _| Ok(()))).transpose()?;
+        let outer = self.refreshed_view.replace(view.clone());
+        let count = insert.as_ref().map(|insert| self.data(insert, ALL, &mut |_, _| Ok(()))).transpose();
+        self.refreshed_view = outer;
+        let count = count?;
         if count.is_some() != *was_populated {
             Catalog::new(self.access).change_table(view, |table| table.is_populated = Some(count.is_some()))?;
         }

@@ -229,9 +229,13 @@ impl Machine<'_> {
 
     #[inline(never)]
     fn memoized(&mut self, subquery: &Subquery) -> Result<Value> {
-        let Some(memo) = subquery.memo else { return self.subquery(subquery) };
+        let run = |machine: &mut Self| match subquery.is_tested.load(std::sync::atomic::Ordering::Relaxed) {
+            true => machine.testing(|machine| machine.subquery(subquery)),
+            false => machine.subquery(subquery),
+        };
+        let Some(memo) = subquery.memo else { return run(self) };
         if self.slot(memo).is_null() {
-            let value = self.subquery(subquery)?;
+            let value = run(self)?;
             self.set(memo, true);
             self.set(memo + 1, value);
         }

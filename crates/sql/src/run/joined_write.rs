@@ -25,7 +25,7 @@ impl<'run> Machine<'run> {
         let (mut postponed, mut turned_down) = (self.nothing_postponed(&joined.slots), 0);
         let read = self.join(&joined.inputs, ALL, &mut |machine| {
             let key = machine.encode_key(write)?;
-            if write.skips_written && machine.snapshots.hides_write_of(&key) || !seen.insert(key.clone()) {
+            if write.skips_written && machine.snapshots.hides_own_write_of(&key) || !seen.insert(key.clone()) {
                 return Ok(());
             }
             held.add(2 * size_of::<Bytes>() + key.len())?;

@@ -27,7 +27,7 @@ impl<'run> Machine<'run> {
         firing.iter().try_for_each(|(write, triggers)| self.begin_triggers(write, triggers))?;
         let (mut count, mut changed, mut held) = (0, BTreeSet::new(), Held::new(self.memory));
         let mut postponed = self.nothing_postponed(&[]);
-        let ran = self.join(&merge.inputs, ALL, &mut |machine| {
+        let mut write_row = |machine: &mut Self| {
             let Some(write) = machine.write_for_row(merge)? else { return Ok(()) };
             if let WriteKind::Insert(insert) = &write.kind {
                 count += machine.insert(write, insert, sink)?;
@@ -44,7 +44,8 @@ impl<'run> Machine<'run> {
             count += u64::from(machine.write_at_once(write, write.kind.change(), &key, &mut postponed, sink)?);
             machine.set_row(write.row, &mut old);
             Ok(())
-        });
+        };
+        let ran = self.testing(|machine| machine.join(&merge.inputs, ALL, &mut write_row));
         ran.map_err(|error| self.blame_owner(&merge.table, error))?;
         firing.iter().rev().try_for_each(|(write, triggers)| self.end_triggers(write, triggers)).map(|()| count)
     }

@@ -146,6 +146,10 @@ struct Machine<'run> {
     /// Whether the session has named any. Without `counting` they are read exactly, as by the check of a constraint.
     has_counters: bool,
     has_busy_columns: bool,
+    /// See [`Self::testing`].
+    tests_under_way: u32,
+    /// The materialized view that is being filled, and so has neither its old rows nor all its new ones.
+    refreshed_view: Option<String>,
     counting: Option<Box<counters::Counting<'run>>>,
     key_changes: KeyChanges<'run>,
     access: &'run mut dyn Access,
@@ -414,6 +418,8 @@ impl<'run> Machine<'run> {
             level: Group::Administrator,
             is_in_definer: false,
             is_guarding: false,
+            tests_under_way: 0,
+            refreshed_view: None,
             scope: Scope::All,
             share: None,
             has_busy_columns: crate::setting::changed(

@@ -209,9 +209,9 @@ impl<'run> Machine<'run> {
             Source::FullJoin(join) => self.while_wanted(&mut offer, |machine, sink| {
                 machine.full_join(join, &mut |machine| sink(machine, &mut []))
             })?,
-            Source::Recursive(recursion) => {
-                self.while_wanted(&mut offer, |machine, sink| machine.recursion(recursion, sink))?
-            }
+            Source::Recursive(recursion) => self.testing(|machine| {
+                machine.while_wanted(&mut offer, |machine, sink| machine.recursion(recursion, sink))
+            })?,
             Source::Stored(stored) => self.stored_rows(stored, &mut offer)?,
             Source::Working(slot) => self.rows_in_slot(*slot, &mut offer)?,
             Source::Values(rows) => {

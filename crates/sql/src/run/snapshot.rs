@@ -8,7 +8,7 @@
 //! snapshot*: the earlier contents of each key that is written while it runs. The compiler marks those statements, and
 //! all others pay nothing. Statements nest, and only the innermost can be reading, so the snapshots form a stack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidemark_base::{Direction, PackedPage, Packing, Row, Span, Summary};
@@ -35,6 +35,10 @@ pub struct Snapshots<'run> {
 struct Snapshot<'run> {
     /// Each key that has been written since the statement began, with the row that it had then.
     earlier: BTreeMap<Bytes, Option<Row>>,
+    /// Those of its rows that a function, a trigger or a cascade got to first, and not a part of the statement itself.
+    changed_by_others: BTreeSet<Bytes>,
+    /// The statement's own.
+    call_depth: usize,
     /// Nothing will read through it any more, so the rows are left out.
     has_only_keys: bool,
     held: Held<'run>,
@@ -80,7 +84,12 @@ impl Snapshots<'_> {
         self.current().is_some_and(|snapshot| snapshot.earlier.contains_key(key))
     }
 
-    /// The same for any key that begins with `prefix`.
+    /// Whether a part of the statement itself was the first to write it.
+    pub fn hides_own_write_of(&self, key: &[u8]) -> bool {
+        self.current().is_some_and(|it| it.earlier.contains_key(key) && !it.changed_by_others.contains(key))
+    }
+
+    /// Whether any key that begins with `prefix` has been written.
     pub fn hides_write_in(&self, prefix: &[u8]) -> bool {
         let next = self.current().and_then(|snapshot| snapshot.earlier.range(Bytes::copy_from_slice(prefix)..).next());
         next.is_some_and(|(key, _)| key.starts_with(prefix))
@@ -104,11 +113,15 @@ impl Snapshots<'_> {
 }
 
 impl Snapshot<'_> {
-    fn record(&mut self, key: Bytes, row: Option<Row>) -> Result {
+    fn record(&mut self, key: Bytes, row: Option<Row>, is_own: bool) -> Result {
         if !self.earlier.contains_key(&key) {
             let row = row.filter(|_| !self.has_only_keys);
             let value_bytes = row.as_ref().map_or(0, |row| row.value.len());
             self.held.add(size_of::<(Bytes, Option<Row>)>() + key.len() + value_bytes)?;
+            if row.is_some() && !is_own {
+                self.held.add(size_of::<Bytes>())?;
+                self.changed_by_others.insert(key.clone());
+            }
             self.earlier.insert(key, row);
         }
         Ok(())
@@ -135,6 +148,8 @@ impl Machine<'_> {
     pub fn begin_recording(&mut self) {
         self.snapshots.stack.push(Snapshot {
             earlier: BTreeMap::new(),
+            changed_by_others: BTreeSet::new(),
+            call_depth: self.call_depth,
             has_only_keys: false,
             held: Held::new(self.memory),
         });
@@ -148,7 +163,7 @@ impl Machine<'_> {
     pub fn record_all(&mut self, earlier: BTreeMap<Bytes, Option<Row>>) -> Result {
         let Some(outer) = self.snapshots.stack.last_mut() else { return Ok(()) };
         self.owed += 16 * earlier.len();
-        earlier.into_iter().try_for_each(|(key, row)| outer.record(key, row))
+        earlier.into_iter().try_for_each(|(key, row)| outer.record(key, row, false))
     }
 
     /// The row at `key`, as the current statement sees it.
@@ -266,6 +281,7 @@ impl Machine<'_> {
     fn preserve(&mut self, key: &Bytes) -> Result {
         let has_only_keys = self.snapshots.stack.last().is_some_and(|snapshot| snapshot.has_only_keys);
         let row = if has_only_keys { None } else { self.access.get(key).map_err(|stop| refusal(stop, true))? };
-        self.snapshots.stack.last_mut().map_or(Ok(()), |snapshot| snapshot.record(key.clone(), row))
+        let Some(snapshot) = self.snapshots.stack.last_mut() else { return Ok(()) };
+        snapshot.record(key.clone(), row, snapshot.call_depth == self.call_depth)
     }
 }

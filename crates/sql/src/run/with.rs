@@ -86,7 +86,8 @@ impl<'run> Machine<'run> {
 
     pub fn stored_rows(&mut self, stored: &Stored, offer: Offer<'_, 'run>) -> Result {
         let (effects_before, is_first_use) = (self.effect_count, self.slot(stored.memo).is_null());
-        let (outcome, ahead) = self.watching_sequences(|machine| machine.store(stored));
+        // Any of its readers may test what it gives.
+        let (outcome, ahead) = self.watching_sequences(|machine| machine.testing(|machine| machine.store(stored)));
         let (query, latest) = (std::ptr::from_ref(stored).addr(), self.draws.as_ref().and_then(|it| it.latest()));
         if is_first_use {
             self.early_draws.retain(|early| early.query != query);

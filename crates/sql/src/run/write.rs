@@ -79,15 +79,15 @@ impl<'run> Machine<'run> {
     fn write_rows(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result<u64> {
         match &write.kind {
             WriteKind::Insert(insert) => self.insert(write, insert, sink),
-            WriteKind::Update(scan, change) if write.row_by_row => {
-                self.row_by_row(write, scan, change.filter.as_ref(), Some(change), sink)
-            }
-            WriteKind::Delete(scan, filter) if write.row_by_row => {
-                self.row_by_row(write, scan, filter.as_ref(), None, sink)
-            }
-            WriteKind::Update(scan, change) => self.update(write, scan, change, sink),
-            WriteKind::Delete(scan, filter) => self.delete(write, scan, filter.as_ref(), sink),
-            WriteKind::Joined(joined) => self.joined_write(write, joined, sink),
+            WriteKind::Update(scan, change) => self.testing(|machine| match write.row_by_row {
+                true => machine.row_by_row(write, scan, change.filter.as_ref(), Some(change), sink),
+                false => machine.update(write, scan, change, sink),
+            }),
+            WriteKind::Delete(scan, filter) => self.testing(|machine| match write.row_by_row {
+                true => machine.row_by_row(write, scan, filter.as_ref(), None, sink),
+                false => machine.delete(write, scan, filter.as_ref(), sink),
+            }),
+            WriteKind::Joined(joined) => self.testing(|machine| machine.joined_write(write, joined, sink)),
         }
     }
 
@@ -95,6 +95,10 @@ impl<'run> Machine<'run> {
     pub fn require_writable(&self, write: &Write) -> Result {
         if let Some(home) = &write.table.home {
             self.require_home(write, home)?;
+        }
+        if write.table.is_being_rewritten.is_some() {
+            let message = format!("cannot write \"{}\" because this statement is rewriting it", write.table.name);
+            return Err(fail(sqlstate::OBJECT_IN_USE, message).into());
         }
         if write.table.is_populated.is_some() && !self.is_restoring() {
             let message = format!("cannot change materialized view \"{}\"", write.table.name);
@@ -138,7 +142,7 @@ impl<'run> Machine<'run> {
             &Reading { scan, filter, direction: Direction::Forward, writing: true },
             ALL,
             &mut |machine, key| {
-                if write.skips_written && machine.snapshots.hides_write_of(key) {
+                if write.skips_written && machine.snapshots.hides_own_write_of(key) {
                     return Ok(0);
                 }
                 count += u64::from(machine.write_at_once(write, change, key, &mut postponed, sink)?);
@@ -319,7 +323,7 @@ impl<'run> Machine<'run> {
                 self.load(write, &key, &old.value)?;
                 let version = write.table.version_offset(&key, self.access.placement()) + old.version;
                 self.set(write.row + write.table.columns.len(), version.cast_signed());
-                if !self.passes(change.filter.as_ref())? {
+                if !self.testing(|machine| machine.passes(change.filter.as_ref()))? {
                     return Ok(0);
                 }
                 let Some(mut pending) = self.changed(write, change, &key)? else { return Ok(0) };
@@ -556,6 +560,13 @@ impl<'run> Machine<'run> {
     /// A backup finds a materialized view without contents empty.
     #[inline]
     pub fn require_populated(&self, table: &Table) -> Checked<()> {
+        if table.is_populated.is_some() && self.refreshed_view.as_ref() == Some(&table.name) {
+            let what = format!("reading materialized view \"{}\" during its own REFRESH", table.name);
+            return Err(crate::error::unsupported(
+                what,
+                "Copy its rows to a table first, and let the function read that.",
+            ));
+        }
         if table.is_populated == Some(false)
             && changed(self.context.session.settings.as_deref(), KNOWN_DUMP_EDITION).is_none()
         {

@@ -1,6 +1,7 @@
 //! What sessions add to PostgreSQL's behaviour: replay at COMMIT, request ids, positions and freshness.
 
 mod claims;
+mod counters;
 mod distant_locks;
 mod early_draws;
 mod feed;

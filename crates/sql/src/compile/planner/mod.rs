@@ -80,12 +80,18 @@ impl Compiler<'_> {
     }
 
     /// Plans a join that is no query's, and of which the columns in `used` are read afterwards.
-    pub fn plan_bare_join(&mut self, mut sources: Sources, filter: Option<Expr>, used: &[Slot]) -> Result<Vec<Input>> {
+    pub fn plan_bare_join(
+        &mut self,
+        mut sources: Sources,
+        filter: Option<Expr>,
+        used: &[Slot],
+        written_row: Option<Slot>,
+    ) -> Result<Vec<Input>> {
         let mut read = BTreeSet::from_iter(used.iter().copied());
         filter.iter().for_each(|filter| filter.add_slots_read(&mut read));
         add_slots_read_by_joins(&mut sources, &mut read);
         let (mut inputs, _) = self.plan_join(sources, filter, Goal::all(Some(&read)))?;
-        self.trim_bare_join(&mut inputs, used);
+        self.trim_bare_join(&mut inputs, used, written_row);
         self.count_copies().map(|()| inputs)
     }
 

@@ -153,7 +153,16 @@ impl Compiler<'_> {
         let uses = self.plan(&mut select, if kind == SubqueryKind::Exists { 1.0 } else { f64::INFINITY })?;
         let memo = outer.is_empty().then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
-        Ok(Expr::Subquery(Arc::new(Subquery { kind, select, casts: vec![], outer, uses, volatile: false, memo })))
+        Ok(Expr::Subquery(Arc::new(Subquery {
+            kind,
+            select,
+            casts: vec![],
+            outer,
+            uses,
+            volatile: false,
+            is_tested: true.into(),
+            memo,
+        })))
     }
 }
 

@@ -1,21 +1,24 @@
 //! Takes out of a finished plan whatever nobody reads: the outputs of subqueries, aggregates, and the columns that are decoded or hashed.
 //!
 //! It goes from the outputs down, and through a join from its last input to its first. So when it comes to a source, it has seen
-//! every use of that source's row.
+//! every use of that source's row, and knows which of them are [tests](Purpose).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use super::input::columns_of;
 use super::push::drop_outputs;
 use super::ways::covers;
 use crate::compile::Compiler;
 use crate::compile::summary::{comparison_of, needs, numbers};
-use crate::plan::{Expr, Generator, Input, Scan, Select, Slot, Source, Use};
+use crate::plan::{Expr, Generator, Input, Purpose, Scan, Select, SetCall, Slot, Source, Use};
 use crate::stack;
 
 /// Where `new_row` is among the columns of `tidemark.changes`.
 const NEW_ROW_COLUMN: usize = 4;
+/// Of a value that goes where it is not followed.
+const UNKNOWN: Purpose = Purpose { is_shown: true, is_tested: true };
 
 struct Trimmer {
     uses: BTreeMap<Slot, Vec<Use>>,
@@ -31,7 +34,7 @@ impl Compiler<'_> {
     /// Returns the uses of the slots that come before the query's own.
     pub(super) fn trim(&self, select: &mut Select) -> Vec<Use> {
         let mut trimmer = self.trimmer();
-        trimmer.query(select);
+        trimmer.query(select, None);
         let Trimmer { mut uses, bound, .. } = trimmer;
         uses.split_off(&select.first_slot);
         let mut outer = Vec::from_iter(uses.into_values().flatten());
@@ -41,10 +44,9 @@ impl Compiler<'_> {
         outer
     }
 
-    /// For the join of a write, whose row is the first that is `used`.
-    pub(super) fn trim_bare_join(&self, inputs: &mut [Input], used: &[Slot]) {
-        let mut trimmer = Trimmer { written_row: used.first().copied(), ..self.trimmer() };
-        trimmer.note_slots(used);
+    pub(super) fn trim_bare_join(&self, inputs: &mut [Input], used: &[Slot], written_row: Option<Slot>) {
+        let mut trimmer = Trimmer { written_row, ..self.trimmer() };
+        trimmer.note_slots(used, Purpose::SHOWN);
         trimmer.inputs(inputs, None);
     }
 
@@ -55,7 +57,8 @@ impl Compiler<'_> {
 }
 
 impl Trimmer {
-    fn query(&mut self, select: &mut Select) {
+    /// `row` is where an enclosing query has its result.
+    fn query(&mut self, select: &mut Select, row: Option<Slot>) {
         if select.grouping.is_some() {
             let mut read = BTreeSet::new();
             select.exprs().for_each(|expr| expr.add_slots_read(&mut read));
@@ -65,9 +68,45 @@ impl Trimmer {
                 grouping.aggregates.retain(|it| read.contains(&it.result) || has_effects(&it.arguments, &it.filter));
             });
         }
-        select.exprs().for_each(|expr| self.note(expr));
+        self.note_exprs(select, row);
         let known_below = (!select.for_update).then_some(select.first_slot);
         stack::with_stack(|| self.source(&mut select.source, &select.row, known_below));
+    }
+
+    /// Each expression comes after those that read its result, whose purpose it takes on.
+    fn note_exprs(&mut self, select: &Select, row: Option<Slot>) {
+        let late = select.late.iter().flat_map(|late| &late.outputs).map(|(at, output)| (*at, output));
+        for (at, output) in select.outputs.iter().enumerate().chain(late) {
+            let purpose = row.filter(|_| at < select.width).map_or(Purpose::SHOWN, |row| self.purpose_of(row + at));
+            self.note(output, purpose);
+        }
+        select.leading.iter().for_each(|key| self.note(key, Purpose::SHOWN));
+        let having = select.grouping.iter().flat_map(|it| &it.having);
+        self.note_tests(select.filter.iter().chain(select.guard.as_deref()).chain(having));
+        self.note_tests(select.limit.iter().chain(&select.offset));
+        if let Some(expansion) = &select.expansion {
+            self.note_sets(&expansion.sets);
+            // They reach the outputs by slots of their own.
+            let purpose = row.map_or(Purpose::SHOWN, |row| self.purpose_of_any(row..row + select.width));
+            expansion.windows.iter().flat_map(|it| &it.inputs).for_each(|expr| self.note(expr, purpose));
+        }
+        if let Some(grouping) = &select.grouping {
+            for (key, slot) in &grouping.keys {
+                self.note(key, self.purpose_of(*slot));
+            }
+            for call in &grouping.aggregates {
+                call.arguments.iter().for_each(|expr| self.note(expr, self.purpose_of(call.result)));
+                self.note_tests(&call.filter);
+            }
+            self.note_sets(&grouping.sets);
+        }
+    }
+
+    fn note_sets(&mut self, sets: &[Vec<SetCall>]) {
+        for call in sets.iter().rev().flatten() {
+            let purpose = self.purpose_of_any(call.row.clone());
+            call.arguments.iter().for_each(|expr| self.note(expr, purpose));
+        }
     }
 
     /// The slots in `known_below` keep their values while the source's rows are in use. Without it, those are needed whole.
@@ -76,25 +115,32 @@ impl Trimmer {
         match source {
             Source::Nothing | Source::Unplanned(_) => {}
             Source::Table(scan) => self.scan(scan, known_below),
-            Source::Select(select) => self.query(select),
-            Source::Combination(both) => both.branches.iter_mut().for_each(|branch| self.query(&mut branch.select)),
-            Source::Values(rows) => rows.iter().flatten().for_each(|expr| self.note(expr)),
+            Source::Select(select) => self.query(select, Some(row.start)),
+            Source::Combination(both) => {
+                both.branches.iter_mut().for_each(|branch| self.query(&mut branch.select, Some(row.start)))
+            }
+            Source::Values(rows) => {
+                for (slot, expr) in rows.iter().flat_map(|exprs| row.clone().zip(exprs)) {
+                    self.note(expr, self.purpose_of(slot));
+                }
+            }
             Source::Function { generator, arguments, .. } => {
                 // A row can be too large to show as JSON. Its reader must still be able to learn its `seq` and key, and go on.
                 if let Generator::Changes { with_rows } = generator {
                     *with_rows = self.uses.contains_key(&(row.start + NEW_ROW_COLUMN));
                 }
-                arguments.iter().for_each(|expr| self.note(expr));
+                let purpose = self.purpose_of_any(row.clone());
+                arguments.iter().for_each(|expr| self.note(expr, purpose));
             }
             Source::Join(inputs) => self.inputs(inputs, known_below),
             Source::FullJoin(join) => {
-                join.hashing.keys.iter().flatten().chain(&join.hashing.rest).for_each(|expr| self.note(expr));
+                self.note_tests(join.hashing.keys.iter().flatten().chain(&join.hashing.rest));
                 join.sides.iter_mut().rev().for_each(|side| self.inputs(side, known_below));
                 join.columns = join.sides.each_ref().map(|side| columns_of(side));
             }
-            Source::Stored(stored) => self.note_slots(&stored.outer),
-            Source::Recursive(recursion) => self.note_slots(&recursion.outer),
-            Source::Working(slot) => self.note_slots(&[*slot]),
+            Source::Stored(stored) => self.note_slots(&stored.outer, UNKNOWN),
+            Source::Recursive(recursion) => self.note_slots(&recursion.outer, UNKNOWN),
+            Source::Working(slot) => self.note_slots(&[*slot], UNKNOWN),
         }
     }
 
@@ -104,11 +150,11 @@ impl Trimmer {
             let later = hashing
                 .clone()
                 .flat_map(|it| it.keys.iter().map(|[_, earlier]| earlier).chain(&it.owner).chain(&it.rest));
-            later.chain(&input.after).for_each(|expr| self.note(expr));
+            self.note_tests(later.chain(&input.after));
             let is_join = matches!(input.source, Source::Join(_) | Source::FullJoin(_));
             input.columns.retain(|&slot| is_join || self.uses.contains_key(&slot));
             let own = hashing.clone().flat_map(|it| it.keys.iter().map(|[here, _]| here));
-            own.chain(&input.filter).chain(&input.guard).for_each(|expr| self.note(expr));
+            self.note_tests(own.chain(&input.filter).chain(&input.guard));
             let is_kept = hashing.clone().any(|it| it.kept.is_some());
             self.source(
                 &mut input.source,
@@ -137,24 +183,54 @@ impl Trimmer {
         if self.written_row != Some(row) {
             scan.numbers = numbers(&scan.table, &uses, &vary);
         }
-        scan.exprs().into_iter().for_each(|expr| self.note(expr));
+        self.note_tests(scan.exprs());
     }
 
-    fn note_slots(&mut self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.add(Use { slot, compared: None }));
+    /// A value that nothing is known to read may still be sorted by, or made distinct.
+    fn purpose_of(&self, slot: Slot) -> Purpose {
+        self.uses.get(&slot).into_iter().flatten().map(|one| one.purpose).reduce(Purpose::or).unwrap_or(Purpose::SHOWN)
     }
 
-    fn note(&mut self, expr: &Expr) {
-        match expr {
-            Expr::Slot(slot) => self.note_slots(&[*slot]),
-            Expr::Subquery(subquery) => subquery.uses.iter().for_each(|one| self.add(one.clone())),
-            Expr::Let(slot, _) | Expr::Quantified { element: slot, .. } => drop(self.bound.insert(*slot)),
-            _ => {}
-        }
+    fn purpose_of_any(&self, slots: Range<Slot>) -> Purpose {
+        slots.map(|slot| self.purpose_of(slot)).fold(Purpose::SHOWN, Purpose::or)
+    }
+
+    fn note_slots(&mut self, slots: &[Slot], purpose: Purpose) {
+        slots.iter().for_each(|&slot| self.add(Use { slot, compared: None, purpose }));
+    }
+
+    fn note_tests<'plan>(&mut self, exprs: impl IntoIterator<Item = &'plan Expr>) {
+        exprs.into_iter().for_each(|expr| self.note(expr, Purpose::TESTED));
+    }
+
+    fn note(&mut self, expr: &Expr, purpose: Purpose) {
+        let purpose = match expr {
+            Expr::Slot(slot) => return self.note_slots(&[*slot], purpose),
+            Expr::Subquery(subquery) => {
+                subquery.is_tested.fetch_or(purpose.is_tested, Ordering::Relaxed);
+                for one in &subquery.uses {
+                    // What it shows goes wherever its value goes.
+                    let passed_on = if one.purpose.is_shown { purpose } else { Purpose::default() };
+                    self.add(Use { purpose: passed_on.or(Purpose { is_shown: false, ..one.purpose }), ..one.clone() });
+                }
+                return;
+            }
+            Expr::Let(slot, operands) => {
+                self.bound.insert(*slot);
+                self.note(&operands[1], purpose);
+                return self.note(&operands[0], self.purpose_of(*slot));
+            }
+            Expr::Quantified { element, .. } => {
+                self.bound.insert(*element);
+                Purpose::TESTED
+            }
+            Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::RowMember(_) => Purpose::TESTED,
+            _ => purpose,
+        };
         for (at, child) in expr.children().iter().enumerate() {
             match child.as_slot() {
-                Some(slot) => self.add(Use { slot, compared: comparison_of(expr, at) }),
-                None => self.note(child),
+                Some(slot) => self.add(Use { slot, compared: comparison_of(expr, at), purpose }),
+                None => self.note(child, purpose),
             }
         }
     }
@@ -162,10 +238,10 @@ impl Trimmer {
     fn add(&mut self, one: Use) {
         let uses = self.uses.entry(one.slot).or_default();
         // One use of the whole value stands for all, and goes first.
-        if one.compared.is_some() {
-            uses.push(one);
-        } else if uses.first().is_none_or(|first| first.compared.is_some()) {
-            uses.insert(0, one);
+        match uses.first_mut().filter(|first| first.compared.is_none()) {
+            _ if one.compared.is_some() => uses.push(one),
+            Some(first) => first.purpose = first.purpose.or(one.purpose),
+            None => uses.insert(0, one),
         }
     }
 }

@@ -153,7 +153,7 @@ impl Derivation<'_, '_> {
             self.tables.extend(&leaf.tables);
             compiler.count_nodes(leaf.nodes)?;
         }
-        let inputs = compiler.plan_bare_join(sources, conjunction(filter), &Vec::from_iter(slots.clone()))?;
+        let inputs = compiler.plan_bare_join(sources, conjunction(filter), &Vec::from_iter(slots.clone()), None)?;
         let rows = Select {
             outputs: slots.iter().copied().map(Expr::Slot).collect(),
             width: slots.len(),
