@@ -154,7 +154,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Streaming a long cursor](streaming.md), [orders that turn](mixed-orders.md), and [look-ups before a newer table](outdated-lookups.md)
 - [Sessions' time zones](time-zones.md)
 - [A lone text key is an id](text-keys.md)
-- [Privileges on single objects](privileges.md)
+- [Privileges on single objects](privileges.md), and [temporary tables in code that has other rights](other-rights.md)
 - [When a cached plan may be used](plans-and-schemas.md)
 - [Foreign keys and ids beside a site with an older schema](keys-under-an-older-schema.md)
 - [How much of a row a query needs](summaries-in-sql.md)

@@ -10,8 +10,9 @@ use crate::{Call, Guard, Input, Program, Report, Statement};
 const LARGE_WRITE_ROWS: u64 = 1000;
 const REMEMBERED_MAX: usize = 64;
 
-/// Is told of a statement, and if that is a large write, of the rows that its transaction has written by then.
-pub type Auditor = fn(Author, &Statement, Option<u64>);
+/// Is told of a statement, and of whether that changes the schema or roles. If it is a large write, it is also told of the rows that
+/// its transaction has written by then.
+pub type Auditor = fn(Author, &Statement, bool, Option<u64>);
 
 pub struct Author<'a> {
     pub user: &'a str,
@@ -95,13 +96,19 @@ impl Audit {
             let place = report.large_writes.binary_search_by_key(&index, |&(call, _)| call);
             let rows = place.ok().map(|place| report.large_writes[place].1).filter(|&rows| rows > 0);
             let is_sent = matches!(call.input, Input::Parameters(_) | Input::Copy(_));
+            let is_change = call.statement.looks_like_change() || place.is_ok() && rows.is_none();
             if is_sent
-                && (place.is_ok() || call.statement.changes_schema())
+                && (is_change || rows.is_some())
                 && !undone.has(index)
                 && *is_new.get_or_insert_with(|| self.remember(program))
             {
                 let user = program.identity.as_ref().map_or(&self.founder, |identity| &identity.name);
-                (self.auditor)(Author { user, process_id: program.process_id, from_site }, &call.statement, rows);
+                (self.auditor)(
+                    Author { user, process_id: program.process_id, from_site },
+                    &call.statement,
+                    is_change,
+                    rows,
+                );
             }
         }
     }

@@ -27,6 +27,7 @@ use crate::{Columns, Identity, Remainder, RequestId, recent};
 
 /// A program with more calls than this is sent with each statement only once.
 const UNSHARED_CALLS_MAX: usize = 256;
+const DEFINING_VERBS: &[&str] = &["CREATE", "DROP", "ALTER", "GRANT", "REVOKE", "TRUNCATE", "COMMENT", "REFRESH"];
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Program {
@@ -355,6 +356,9 @@ pub struct Answer {
     /// For [`Call::taken`]. Likewise.
     #[cbor(n(12), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
+    /// Set if it has changed the schema or roles.
+    #[n(20)]
+    pub has_defined: Option<()>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -487,12 +491,19 @@ impl Statement {
 
     /// For one that does not compile, so that only its words can tell whether it would write.
     pub fn looks_like_write(&self) -> bool {
-        let is_verb =
-            |word: &str| ["INSERT", "UPDATE", "DELETE", "MERGE"].iter().any(|verb| verb.eq_ignore_ascii_case(word));
-        let mut words = self.text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
         self.is_write()
             || self.starts_with(&["CALL"]).is_some()
-            || self.starts_with(&["WITH", "DO"]).is_some() && words.any(is_verb)
+            || self.starts_with(&["WITH", "DO"]).is_some() && self.has_word(&["INSERT", "UPDATE", "DELETE", "MERGE"])
+    }
+
+    /// For the audit log, which also tells of DDL that has failed or has changed nothing, so that only the words can show it.
+    pub fn looks_like_change(&self) -> bool {
+        self.changes_schema() || self.starts_with(&["DO"]).is_some() && self.has_word(DEFINING_VERBS)
+    }
+
+    fn has_word(&self, wanted: &[&str]) -> bool {
+        let mut words = self.text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+        words.any(|word| wanted.iter().any(|it| it.eq_ignore_ascii_case(word)))
     }
 
     /// The body of a `DO` may have DDL too, which only its run finds out.
@@ -501,7 +512,7 @@ impl Statement {
     }
 
     pub fn changes_schema(&self) -> bool {
-        self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE", "TRUNCATE", "COMMENT", "REFRESH"]).is_some()
+        self.starts_with(DEFINING_VERBS).is_some()
     }
 
     /// Whether it selects one constant and nothing else, as a pool does to test a connection.

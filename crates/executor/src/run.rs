@@ -382,6 +382,7 @@ impl Run<'_> {
             changed_rows,
             may_be_verbatim: self.is_on_snapshot,
             rows_written: None,
+            has_defined: None,
             guesses: None,
             taken: draws.claiming.take_taken(),
             locks_rows,
@@ -572,6 +573,7 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
 fn add_findings(answer: &mut Answer, guard: &mut Guard) {
     let is_reported = |&rows: &u64| rows >= REPORTED_ROWS_MIN || is_forwarded(guard) && (rows > 0 || answer.can_write);
     answer.rows_written = Some(guard.rows_written).filter(is_reported);
+    answer.has_defined = guard.has_written_schema.then_some(());
     guard.move_notes_to(&mut answer.notes);
     answer.is_fruitless &= !guard.has_written_any && (answer.can_change_rows || answer.notes.for_update.is_empty());
 }

@@ -63,9 +63,10 @@ pub fn audited_executor(founder: &str) -> SqlExecutor {
 fn audit_before_commit(
     Author { user, process_id, from_site }: Author,
     statement: &Statement,
+    is_change: bool,
     rows_in_transaction: Option<u64>,
 ) {
-    let what = if statement.changes_schema() { CHANGE } else { LARGE_WRITE };
+    let what = if is_change { CHANGE } else { LARGE_WRITE };
     let statement = outline::for_log(&statement.text);
     tracing::info!(target: AUDIT, user, process_id, from_site, outcome = "may commit", rows_in_transaction, statement, "{what}");
 }
@@ -136,7 +137,7 @@ impl Ledger {
             }
             let before = open.rows_written;
             open.rows_written += rows_written;
-            let what = if statement.changes_schema() {
+            let what = if statement.looks_like_change() || answer.is_some_and(|it| it.has_defined.is_some()) {
                 CHANGE
             } else if is_large_write(rows_written, open.rows_written) {
                 LARGE_WRITE

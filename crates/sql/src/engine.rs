@@ -397,6 +397,7 @@ impl Engine {
             chances: unit.chances,
             reads_clock: unit.reads_clock,
             writes_itself,
+            uses_temporary: unit.uses_temporary,
             is_for_triggers: false,
             is_by_key: false,
             hidden_version: unit.hidden_version,

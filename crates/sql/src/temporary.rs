@@ -11,7 +11,7 @@ use tidemark_base::{Access, Direction, Fragment, LayoutId, OwnerId, Span, Stop, 
 
 use crate::Error;
 use crate::advisory::{Lock, require_holder};
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Result, SqlError, fail, sqlstate};
 
 /// A session's own part of the catalog. Its tables take the serials that follow.
 pub(crate) const CATALOG: Fragment =
@@ -76,6 +76,13 @@ impl Room {
     fn holding(stored: &[u8]) -> Option<Self> {
         stored.get(Fragment::BYTES..)?.first_chunk().map(|id| Self(i64::from_be_bytes(*id)))
     }
+}
+
+/// For code that may not use a temporary table, and whose name has found one.
+pub(crate) fn barred() -> SqlError {
+    let message = "permission denied to use a temporary table in a definer function or in a constraint";
+    fail(sqlstate::INSUFFICIENT_PRIVILEGE, message)
+        .with_hint("Give the temporary table another name, or pass its rows as an argument.")
 }
 
 pub fn rooms(access: &dyn Access) -> Fragment {

@@ -3,9 +3,11 @@
 //! So nothing is queued for a slow client, and one whose next notification is no longer kept can tell. Its connection then ends.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidemark_base::{Access, Position, Workload};
 use tidemark_core::{Freshness, ReadRequest};
+use tidemark_executor::{Identity, rights_of};
 use tidemark_sql::Error;
 use tidemark_sql::notifications::{hear, last_number};
 use tidemark_value::{Result, SqlError, sqlstate};
@@ -38,8 +40,12 @@ pub enum Change {
     Unlisten(Option<String>),
 }
 
-/// Reads the notifications at or after a position.
-struct Reading<Read>(Option<Position>, Read);
+/// Reads the notifications at or after a position, if the role may work at this site there.
+struct Reading<Read> {
+    identity: Option<Arc<Identity>>,
+    after: Option<Position>,
+    read: Read,
+}
 
 impl Listening {
     #[inline]
@@ -47,16 +53,24 @@ impl Listening {
         !self.channels.is_empty()
     }
 
+    /// The changes take effect at once, so a channel that is given up and taken again is not interrupted.
     pub fn end_transaction(&mut self, has_committed: bool) {
-        for change in self.changes.drain(..).filter(|_| has_committed) {
+        if !has_committed || self.changes.is_empty() {
+            return self.changes.clear();
+        }
+        let before = self.channels.clone();
+        for change in self.changes.drain(..) {
             match change {
                 Change::Listen(channel) => {
-                    self.heard = if self.channels.is_empty() { self.start } else { self.heard };
-                    self.channels.entry(channel).or_insert(self.start);
+                    let after = before.get(&channel).copied().unwrap_or(self.start);
+                    self.channels.insert(channel, after);
                 }
                 Change::Unlisten(Some(channel)) => drop(self.channels.remove(&channel)),
                 Change::Unlisten(None) => self.channels.clear(),
             }
+        }
+        if !self.channels.keys().any(|channel| before.contains_key(channel)) {
+            self.heard = self.start;
         }
     }
 }
@@ -65,9 +79,12 @@ impl<T: Send + 'static, Read: Fn(&mut dyn Access) -> Result<T, Error> + Send + '
     type Output = Result<T>;
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Result<T>> {
-        let (began, freshness) = (attempt.now, Freshness { max_lag: None, after: self.0 });
+        let (began, freshness) = (attempt.now, Freshness { max_lag: None, after: self.after });
         let request = ReadRequest { began, freshness, previous: Position::MIN, workload: Workload::Read };
-        Progress::Done(crate::job::done!(attempt.read(Workload::Read, request, |it| Error::apart(self.1(it)))).value)
+        let read = |access: &mut dyn Access| {
+            Error::apart(rights_of(self.identity.as_deref(), access).and_then(|_| (self.read)(access)))
+        };
+        Progress::Done(crate::job::done!(attempt.read(Workload::Read, request, read)).value)
     }
 }
 
@@ -88,7 +105,8 @@ impl<H: Host> Session<H> {
     pub(super) async fn prepare_to_listen(&mut self) -> Result<()> {
         if self.listening.changes.iter().any(|change| matches!(change, Change::Listen(_))) {
             let (began, timeout) = (self.host().now(), self.settings.statement_timeout);
-            let reading = Reading(Some(self.runner.ask_for_present(timeout).await?), last_number);
+            let after = Some(self.runner.ask_for_present(timeout).await?);
+            let reading = Reading { identity: self.runner.identity.clone(), after, read: last_number };
             self.listening.start =
                 self.runner.run_job(reading, TimeLimit { began, timeout }).await?.1?.ok_or_else(missed)?;
         }
@@ -100,7 +118,8 @@ impl<H: Host> Session<H> {
         let mut has_more = self.block.status == BlockStatus::None && self.block.transaction.is_none();
         while has_more {
             let (after, limit) = (self.listening.heard, TimeLimit { began: self.host().now(), timeout: None });
-            let reading = Reading(None, move |access: &mut dyn Access| hear(after, access));
+            let read = move |access: &mut dyn Access| hear(after, access);
+            let reading = Reading { identity: self.runner.identity.clone(), after: None, read };
             let read = self.runner.run_job(reading, limit).await.and_then(|(_, heard)| heard);
             let heard = match read {
                 Ok(heard) => heard.ok_or_else(missed)?,
@@ -109,6 +128,7 @@ impl<H: Host> Session<H> {
                     self.host().take_cancel_request();
                     return Ok(());
                 }
+                Err(error) if error.code == sqlstate::INSUFFICIENT_PRIVILEGE => return Err(error.into()),
                 Err(error) => {
                     return Err(missed().with_detail(format!("Reading them failed: {}.", error.message)).into());
                 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::{Access, CatalogKeys, CatalogMark, Position, Row};
+use tidemark_base::{Access, CatalogKeys, CatalogMark, Fragment, Position, Row};
 use tidemark_value::Zone;
 
 use crate::error::Result;
@@ -19,8 +19,10 @@ pub enum Dependency {
     Entry { key: Bytes, value: Option<Bytes>, is_uncommitted: bool },
     /// The plan does without an index, because the part whose progress is at this key was not built.
     UnbuiltIndex { progress_key: Bytes },
-    /// The setting by which it resolved names without a schema, and whether temporary tables came before that.
-    SearchPath(Option<String>, bool),
+    /// The setting by which it resolved names without a schema.
+    SearchPath(Option<String>),
+    /// Whether its session had a room, in which a name could find a temporary table.
+    Room(bool),
     /// The zone in which it read a literal or folded a constant.
     TimeZone(String),
 }
@@ -92,9 +94,8 @@ impl Dependency {
                     access.get(key)?.map(|row| row.value) == *value
                 }
                 Self::UnbuiltIndex { progress_key } => !indexing::looks_built(progress_key, access)?,
-                Self::SearchPath(setting, has_temporary) => {
-                    super::names::search_path(access) == *setting && access.has_temporary_tables() == *has_temporary
-                }
+                Self::SearchPath(setting) => super::names::search_path(access) == *setting,
+                Self::Room(has_room) => access.has_temporary_tables() == *has_room,
                 Self::TimeZone(name) => Zone::in_force().name() == name,
             };
             if !holds {
@@ -109,12 +110,18 @@ impl Dependency {
         matches!(self, Self::Entry { is_uncommitted: true, .. })
     }
 
+    /// Whether it is one of the session's temporary tables or their indexes, which a name has found.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::Entry { key, value: Some(_), .. } if Fragment::of(key).table.is_temporary())
+    }
+
     /// Roughly the memory that it keeps alive.
     pub fn bytes(&self) -> usize {
         match self {
             Self::Entry { key, value, .. } => key.len() + value.as_ref().map_or(0, Bytes::len),
             Self::UnbuiltIndex { progress_key } => progress_key.len(),
-            Self::SearchPath(setting, _) => setting.as_ref().map_or(0, String::len),
+            Self::SearchPath(setting) => setting.as_ref().map_or(0, String::len),
+            Self::Room(_) => 0,
             Self::TimeZone(name) => name.len(),
         }
     }

@@ -84,8 +84,10 @@ pub const GARBAGE: u8 = b'G';
 pub struct Catalog<'run> {
     pub access: &'run mut dyn Access,
     pub dependencies: BTreeSet<Dependency>,
-    /// While a stored text is compiled: the search path that it was written under, in place of the session's.
+    /// In place of the session's: the search path that a stored text was written under, or a function's own.
     pub fixed_search_path: Option<Option<String>>,
+    /// Set while a stored text is compiled. That means the same in every session, so no name in it finds a temporary table.
+    pub is_for_all_sessions: bool,
     /// Roughly the memory of the tables that have been looked up. A plan keeps one for each mention.
     pub decoded_bytes: usize,
     /// See [`crate::setting::RESTORING`].
@@ -137,6 +139,7 @@ impl<'run> Catalog<'run> {
             access,
             dependencies: BTreeSet::new(),
             fixed_search_path: None,
+            is_for_all_sessions: false,
             decoded_bytes: 0,
             is_restoring: false,
             statement_seed: 0,
@@ -402,7 +405,7 @@ impl<'run> Catalog<'run> {
 
     fn read_row(&mut self, key: Bytes) -> Result<Option<Row>> {
         if !Fragment::of(&key).is_schema() && !self.access.has_temporary_tables() {
-            self.dependencies.insert(Dependency::SearchPath(search_path(self.access), false));
+            self.dependencies.insert(Dependency::Room(false));
             return Ok(None);
         }
         let row = self.access.get(&key)?;

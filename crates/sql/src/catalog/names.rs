@@ -25,7 +25,7 @@ impl Catalog<'_> {
     pub fn search_path(&mut self) -> Vec<String> {
         let setting = self.fixed_search_path.clone().unwrap_or_else(|| {
             let setting = search_path(self.access);
-            self.dependencies.insert(Dependency::SearchPath(setting.clone(), self.access.has_temporary_tables()));
+            self.dependencies.insert(Dependency::SearchPath(setting.clone()));
             setting
         });
         setting.map_or_else(|| vec![PUBLIC.to_owned()], |setting| identifiers(&setting, ',').unwrap_or_default())
@@ -43,14 +43,22 @@ impl Catalog<'_> {
 
     /// The catalog's names that `name` may stand for, in the order in which to try them.
     pub fn candidates(&mut self, name: &Name) -> Vec<String> {
-        let mut schemas = name.qualifier.clone().map_or_else(|| self.search_path(), |schema| vec![schema]);
-        let is_sessions = name.qualifier.is_none() && self.fixed_search_path.is_none();
-        if !self.access.has_temporary_tables() {
-            schemas.retain(|schema| schema != TEMPORARY_SCHEMA || !is_sessions);
-        } else if is_sessions && schemas.iter().all(|schema| schema != TEMPORARY_SCHEMA) {
+        let schemas = name.qualifier.clone().map_or_else(|| self.searched_schemas(), |schema| vec![schema]);
+        schemas.iter().filter(|schema| !schema.contains('.')).map(|schema| full_name(schema, &name.name)).collect()
+    }
+
+    /// The temporary tables come first, unless the search path gives them a place.
+    fn searched_schemas(&mut self) -> Vec<String> {
+        let (mut schemas, has_room) = (self.search_path(), self.access.has_temporary_tables());
+        if !self.is_for_all_sessions {
+            self.dependencies.insert(Dependency::Room(has_room));
+        }
+        if self.is_for_all_sessions || !has_room {
+            schemas.retain(|schema| schema != TEMPORARY_SCHEMA);
+        } else if schemas.iter().all(|schema| schema != TEMPORARY_SCHEMA) {
             schemas.insert(0, TEMPORARY_SCHEMA.to_owned());
         }
-        schemas.iter().filter(|schema| !schema.contains('.')).map(|schema| full_name(schema, &name.name)).collect()
+        schemas
     }
 
     /// The first schema of the search path that exists.

@@ -8,7 +8,7 @@ use tidemark_base::Access;
 use tidemark_value::{Cast, Type, Volatility};
 
 use super::planner::is_total;
-use super::{Compiler, Typed, compile_function};
+use super::{Compiler, Typed};
 use crate::catalog::{Dependency, Function, Index, IndexExpression, IndexForm, Table, VERSION};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Builtin, Expr, Formulas, Literals, Routine};
@@ -101,7 +101,7 @@ pub fn examine_generation(
 fn pure_routine(mut function: Function, path: Option<&str>, access: &mut dyn Access) -> Result<Routine> {
     let own_path = function.search_path.take().filter(|_| path != Some(IndexForm::SEARCH_PATH));
     function.search_path = own_path.or(path.map(str::to_owned));
-    let routine = compile_function(&function, Default::default(), access, &mut Vec::new())?;
+    let routine = super::routine::compile_for_all_sessions(&function, access)?;
     let unit = &routine.unit;
     let reads_more = !unit.requirements.is_empty() || !unit.callees.is_empty() || unit.reads_feed_or_draw;
     if reads_more

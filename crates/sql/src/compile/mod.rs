@@ -388,7 +388,7 @@ impl<'run> Compiler<'run> {
         self.unit.bytes += self.unit.requirements.iter().map(Requirement::bytes).sum::<usize>();
         let bytes = self.unit.bytes + 2 * source.len() + self.nodes * NODE_BYTES;
         let (guesses, wear) = self.planning.oracle.finish();
-        Unit { dependencies: self.catalog.dependencies.into_iter().collect(), bytes, guesses, wear, ..self.unit }
+        Unit { bytes, guesses, wear, ..self.unit }.depending_on(self.catalog.dependencies.into_iter().collect())
     }
 
     /// A statement, with its result's columns if it has a result. Literals in that take their types from `hints`.

@@ -37,9 +37,25 @@ pub fn compile_attached<'run>(
     access: &'run mut dyn Access,
     dependencies: &mut Vec<Dependency>,
 ) -> Result<Routine> {
-    spend_on_parsing(&function.body, access)?;
     let mut compiler = Compiler::new(access);
     compiler.planning.oracle = oracle;
+    compile_with(compiler, function, attachment, dependencies)
+}
+
+/// The same for one whose results are stored, so that no session's temporary tables may bear on it.
+pub(super) fn compile_for_all_sessions(function: &Function, access: &mut dyn Access) -> Result<Routine> {
+    let mut compiler = Compiler::new(access);
+    compiler.catalog.is_for_all_sessions = true;
+    compile_with(compiler, function, None, &mut Vec::new())
+}
+
+fn compile_with(
+    mut compiler: Compiler,
+    function: &Function,
+    attachment: Option<&Attachment>,
+    dependencies: &mut Vec<Dependency>,
+) -> Result<Routine> {
+    spend_on_parsing(&function.body, compiler.catalog.access)?;
     compiler.catalog.fixed_search_path = function.search_path.clone().map(Some);
     let compiled = if is_trigger(function) {
         compiler.trigger_function(function, attachment)
@@ -53,7 +69,7 @@ pub fn compile_attached<'run>(
     let (results, body) = compiled?;
     let calls_lazily = compiler.ends_in_query_with_calls;
     compiler.unit.writes |= compiler.unit.is_dynamic && function.volatile;
-    let unit = Unit { dependencies: dependencies.clone(), ..compiler.finish(&function.body) };
+    let unit = compiler.finish(&function.body).depending_on(dependencies.clone());
     if !function.volatile && (unit.writes || unit.locks_rows) {
         return Err(unsupported("a write in a function that is not VOLATILE", "Leave out STABLE and IMMUTABLE.").into());
     }
@@ -77,7 +93,7 @@ pub fn compile_attached<'run>(
 
 /// Stands for a function that no longer compiles, such as one whose table has been dropped.
 pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<Dependency>) -> Routine {
-    let unit = Unit { frame_slots: function.arguments.len(), dependencies, ..Unit::default() };
+    let unit = Unit { frame_slots: function.arguments.len(), ..Unit::default() }.depending_on(dependencies);
     Routine {
         title: title(function),
         execution: execution(function),

@@ -98,6 +98,8 @@ impl Compiler<'_> {
             for check in &stored.checks {
                 let message = format!("value for domain {} violates check constraint \"{}\"", domain.shown, check.name);
                 let holds = self.under_search_path(None, |it| it.domain_condition(&check.source, slot, of))?;
+                let calls = holds.has_part(&|part| matches!(part, Expr::Call { .. }));
+                let holds = if calls { Expr::Unscoped(Box::new(holds)) } else { holds };
                 parts.extend([
                     Expr::Not(Box::new(holds)),
                     Expr::Fail(fail(sqlstate::CHECK_VIOLATION, message).with_constraint(&check.name)),

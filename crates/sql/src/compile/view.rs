@@ -148,8 +148,9 @@ impl Compiler<'_> {
     /// Compiles a stored text under the search path that it was written under.
     pub fn under_search_path<T>(&mut self, setting: Option<String>, compile: impl FnOnce(&mut Self) -> T) -> T {
         let outer = self.catalog.fixed_search_path.replace(setting);
+        let was_for_all = std::mem::replace(&mut self.catalog.is_for_all_sessions, true);
         let compiled = compile(self);
-        self.catalog.fixed_search_path = outer;
+        (self.catalog.fixed_search_path, self.catalog.is_for_all_sessions) = (outer, was_for_all);
         compiled
     }
 }

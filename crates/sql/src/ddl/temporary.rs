@@ -123,9 +123,13 @@ pub fn require_lasting(table: &str) -> Checked<()> {
 
 /// A stored text is compiled without temporary tables, so it must have no name that could mean one now.
 pub fn require_unnamed(source: &str, catalog: &mut Catalog) -> Result {
+    if is_named(source, catalog)? { Err(refusal().into()) } else { Ok(()) }
+}
+
+/// Whether a word of `source` is the name of a temporary table.
+pub fn is_named(source: &str, catalog: &mut Catalog) -> Result<bool> {
     let (tables, words) = (catalog.temporary_tables()?, crate::syntax::words(source)?);
-    let is_named = |table: &std::sync::Arc<Table>| words.iter().any(|(_, word)| word.is(own_name(&table.name)));
-    if tables.iter().any(is_named) { Err(refusal().into()) } else { Ok(()) }
+    Ok(tables.iter().any(|table| words.iter().any(|(_, word)| word.is(own_name(&table.name)))))
 }
 
 /// Does what `ON COMMIT` says.

@@ -62,6 +62,8 @@ pub enum Expr {
     Subquery(Arc<Subquery>),
     /// An expression of PL/pgSQL, which is a statement of its own, if that [keeps a snapshot](super::Data::keeps_snapshot).
     Statement(Box<Expr>),
+    /// A domain's check that calls a user's function, which the session's scope does not narrow.
+    Unscoped(Box<Expr>),
     /// True, unless computing the value fails.
     Settle(Box<Expr>),
     /// The first, or NULL if that fails and the second does not hold.
@@ -215,9 +217,12 @@ impl Expr {
     pub fn children(&self) -> &[Expr] {
         match self {
             Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Permitted(_) | Self::Fail(_) => &[],
-            Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
-                std::slice::from_ref(one)
-            }
+            Self::Not(one)
+            | Self::Settle(one)
+            | Self::Statement(one)
+            | Self::Unscoped(one)
+            | Self::Cast(_, one)
+            | Self::Fit(_, _, one) => std::slice::from_ref(one),
             Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) | Self::Guarded(two) => {
                 &two[..]
             }
@@ -236,9 +241,12 @@ impl Expr {
     pub fn children_mut(&mut self) -> &mut [Expr] {
         match self {
             Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Permitted(_) | Self::Fail(_) => &mut [],
-            Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
-                std::slice::from_mut(one)
-            }
+            Self::Not(one)
+            | Self::Settle(one)
+            | Self::Statement(one)
+            | Self::Unscoped(one)
+            | Self::Cast(_, one)
+            | Self::Fit(_, _, one) => std::slice::from_mut(one),
             Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) | Self::Guarded(two) => {
                 &mut two[..]
             }

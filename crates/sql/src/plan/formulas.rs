@@ -43,7 +43,10 @@ impl Formulas {
                 bound.push((*element, *other));
                 all == same
             }
-            (Expr::Not(_) | Expr::And(_) | Expr::Or(_) | Expr::Same(_) | Expr::Member { .. }, _)
+            (
+                Expr::Not(_) | Expr::Unscoped(_) | Expr::And(_) | Expr::Or(_) | Expr::Same(_) | Expr::Member { .. },
+                _,
+            )
             | (Expr::Case(_) | Expr::Coalesce(_) | Expr::Array(_) | Expr::Element(_) | Expr::Slice(_), _) => {
                 discriminant(own) == discriminant(expr)
             }

@@ -75,6 +75,8 @@ pub struct Plan {
     pub reads_clock: bool,
     /// Whether it writes or locks rows without the help of a function.
     pub writes_itself: bool,
+    /// See [`Unit::uses_temporary`]. Its functions do not count.
+    pub uses_temporary: bool,
     /// Whether it only calls the triggers of a `TRUNCATE`.
     pub is_for_triggers: bool,
     /// See [`crate::run::by_key`].
@@ -200,6 +202,8 @@ pub struct Unit {
     /// Calls go by index into this, so that a function can be compiled once, before those that it calls.
     pub callees: Vec<Callee>,
     pub dependencies: Vec<Dependency>,
+    /// Whether one of its names has found a temporary table.
+    pub uses_temporary: bool,
     pub requirements: Vec<Requirement>,
     /// What a role would need in order to run the queries of the views itself.
     pub waived: BTreeSet<Requirement>,
@@ -239,6 +243,10 @@ pub struct Unit {
 }
 
 impl Unit {
+    pub fn depending_on(self, dependencies: Vec<Dependency>) -> Self {
+        Self { uses_temporary: dependencies.iter().any(Dependency::is_temporary), dependencies, ..self }
+    }
+
     /// Whether it reads anything that each site has its own of. The parts of `tidemark each` share one time.
     pub fn reads_local_state(&self) -> bool {
         self.reads_settings || self.looks_up_names || self.reads_system_tables

@@ -35,11 +35,12 @@ impl Machine<'_> {
     #[inline(never)]
     pub fn refresh(&mut self, Refresh { view, was_populated, delete, insert }: &Refresh) -> Result<Tag> {
         self.require_no_offset(None)?;
+        let write = |machine: &mut Self, data| machine.unscoped(|machine| machine.data(data, ALL, &mut |_, _| Ok(())));
         if *was_populated {
-            self.data(delete, ALL, &mut |_, _| Ok(()))?;
+            write(self, delete)?;
         }
         let outer = self.refreshed_view.replace(view.clone());
-        let count = insert.as_ref().map(|insert| self.data(insert, ALL, &mut |_, _| Ok(()))).transpose();
+        let count = insert.as_ref().map(|insert| write(self, insert)).transpose();
         self.refreshed_view = outer;
         let count = count?;
         if count.is_some() != *was_populated {
@@ -56,8 +57,8 @@ impl Machine<'_> {
         Ok(())
     }
 
-    /// Whether the statement needs an administrator. A role with limited rights gets no temporary table, since one could stand in for
-    /// a table that a definer function relies on.
+    /// Whether the statement needs an administrator. A role with limited rights gets no temporary table, since it has only what
+    /// it was granted.
     pub fn is_for_administrators(&mut self, is_limited: bool) -> Result<bool> {
         Ok(match &self.plan.action {
             Action::Schema(written) => {

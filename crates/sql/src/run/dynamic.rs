@@ -11,8 +11,10 @@ use super::expr::Values;
 use super::memory::Buffer;
 use super::routine::{Flow, Linkage};
 use super::{ALL, Machine};
+use crate::catalog::Catalog;
 use crate::compile::{Late, shape_of};
-use crate::error::{Result, fail, sqlstate, syntax_error, too_complex, unsupported};
+use crate::ddl::temporary::is_named;
+use crate::error::{Error, Result, fail, sqlstate, syntax_error, too_complex, unsupported};
 use crate::plan::{Action, Dynamic, Plan, RowsAllowed, Taking};
 use crate::syntax::scan;
 use crate::{Column, Group, Tag, stack};
@@ -63,7 +65,12 @@ impl<'run> Machine<'run> {
         self.spend(text.len() / 2)?;
         for statement in scan::statements(&text) {
             self.settle()?;
-            let plan = self.engine().plan(statement, &dynamic.types, self.access)?;
+            let plan = Error::apart(self.engine().plan(statement, &dynamic.types, self.access))?;
+            // A handler could swallow an error that the role has caused with a table of other columns.
+            if plan.is_err() && self.bars_temporary_tables() && is_named(statement, &mut Catalog::new(self.access))? {
+                self.require_own_rights()?;
+            }
+            let plan = plan?;
             if plan.description.parameters.len() > arguments.len() {
                 return Err(fail(
                     sqlstate::UNDEFINED_PARAMETER,

@@ -144,6 +144,7 @@ impl Machine<'_> {
             }
             Expr::Subquery(subquery) => self.memoized(subquery),
             Expr::Statement(expr) => self.with_snapshot(|machine| machine.value(expr)),
+            Expr::Unscoped(check) => self.unscoped(|machine| machine.value(check)),
             Expr::Settle(value) => self.value(value).map(|_| true.into()),
             Expr::Guarded(pair) => match self.value(&pair[0]) {
                 Err(crate::error::Error::Sql(_)) if !self.is_true(&pair[1])? => Ok(Value::Null),

@@ -295,9 +295,13 @@ impl<'run> Machine<'run> {
     }
 
     fn serial_sequence(&mut self, table: &str, column: &str) -> Result<Value> {
-        let mut catalog = Catalog::new(self.access);
         let name = parse_name(table)?;
-        let is_other = catalog.locate(&name)?.map(|found| catalog.table(&found)).transpose()?.map(|it| it.is_none());
+        let located = Catalog::new(self.access).locate(&name)?;
+        if located.as_deref().is_some_and(crate::catalog::is_temporary) {
+            self.require_own_rights()?;
+        }
+        let mut catalog = Catalog::new(self.access);
+        let is_other = located.map(|found| catalog.table(&found)).transpose()?.map(|it| it.is_none());
         if is_other.unwrap_or_else(|| crate::system::find_table(&name).is_some()) {
             return Ok(Value::Null);
         }

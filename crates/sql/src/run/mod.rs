@@ -52,6 +52,7 @@ mod portion;
 mod profile;
 mod reach;
 mod references;
+mod rights;
 mod routine;
 mod row;
 mod row_identity;
@@ -136,8 +137,12 @@ struct Machine<'run> {
     told: Option<&'run Grantee>,
     /// See [`Caller::level`].
     level: Group,
-    /// Whether a `SECURITY DEFINER` function is under way.
+    /// Whether the code that runs has the owner's rights, as a `SECURITY DEFINER` function and a foreign key's action have.
     is_in_definer: bool,
+    /// In such an action: the rights of the statement that has caused it, which its triggers run with.
+    causes_rights: Option<rights::InForce<'run>>,
+    /// Whether the check of a constraint is under way.
+    is_in_check: bool,
     scope: Scope,
     /// Whether a view or a definer function decides, by what it reads, what the role may see or do. The session's own choice of
     /// a scope may then keep no rows from it.
@@ -383,6 +388,7 @@ pub fn bare_plan(frame_slots: usize) -> Plan {
         chances: Default::default(),
         reads_clock: false,
         writes_itself: false,
+        uses_temporary: false,
         is_for_triggers: false,
         is_by_key: false,
         hidden_version: None,
@@ -417,6 +423,8 @@ impl<'run> Machine<'run> {
             told: None,
             level: Group::Administrator,
             is_in_definer: false,
+            causes_rights: None,
+            is_in_check: false,
             is_guarding: false,
             tests_under_way: 0,
             refreshed_view: None,
@@ -498,6 +506,9 @@ impl<'run> Machine<'run> {
         if let Some(grantee) = self.grantee {
             grantee.check(plan.all_requirements())?;
             self.is_guarding |= grantee.check(&plan.guarded).is_err();
+        }
+        if plan.uses_temporary {
+            self.require_own_rights()?;
         }
         let Some(table) = &plan.hidden_version else { return Ok(()) };
         Err(version_is_hidden(table).into())
@@ -608,7 +619,9 @@ impl<'run> Machine<'run> {
         let (engine, memory, records) = (self.engine(), Cell::new(self.held_bytes()), self.snapshots.is_any_kept());
         let plan = engine.plan(text, types, self.access)?;
         let Action::Data(data) = &plan.action else { unreachable!("a foreign key's statements are on rows") };
+        let causes_rights = self.causes_rights.unwrap_or(self.rights());
         let mut inner = Machine::new(&plan, self.context, self.access, &memory);
+        (inner.causes_rights, inner.is_in_definer, inner.is_in_check) = (Some(causes_rights), true, self.is_in_check);
         (inner.engine, inner.draws, inner.call_depth) = (Some(engine), self.draws.as_deref_mut(), self.call_depth + 1);
         (inner.told, inner.level, inner.founder) = (self.told, self.level, self.founder);
         (inner.linkage.plan, inner.trigger_state) = (Some(plan.clone()), std::mem::take(&mut self.trigger_state));
@@ -634,12 +647,6 @@ impl<'run> Machine<'run> {
         drop(inner);
         self.record_all(earlier)?;
         self.add_notes(changes).map(|()| count)
-    }
-
-    /// For what no grant allows.
-    fn require_group(&self, what: &str) -> Checked<()> {
-        let denied = || fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"));
-        self.grantee.map_or(Ok(()), |_| Err(denied().with_hint("That takes a role in tidemark_writer.")))
     }
 
     fn engine(&self) -> &'run Engine {

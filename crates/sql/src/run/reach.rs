@@ -89,12 +89,13 @@ impl Machine<'_> {
         Ok(())
     }
 
-    /// Runs the check of a constraint, which no scope narrows, and no counter.
+    /// Runs what holds for every session: the check of a constraint, or a refresh. No scope narrows it, and no counter.
     #[inline]
     pub fn unscoped<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
-        let outside = (std::mem::take(&mut self.scope), self.counting.take());
+        let outside =
+            (std::mem::take(&mut self.scope), self.counting.take(), std::mem::replace(&mut self.is_in_check, true));
         let outcome = run(self);
-        (self.scope, self.counting) = outside;
+        (self.scope, self.counting, self.is_in_check) = outside;
         outcome
     }
 

@@ -8,12 +8,12 @@ use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlS
 
 use super::expr::Values;
 use super::{ALL, Buffer, Machine, Sink, effort};
-use crate::catalog::{Catalog, Privilege, replace_search_path, search_path};
-use crate::error::{Checked, Error, Result, fail, sqlstate, unread_field, unsupported};
+use crate::catalog::{Catalog, replace_search_path, search_path};
+use crate::error::{Error, Result, fail, sqlstate, unread_field, unsupported};
 use crate::plan::{Data, Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::setting::changed;
 use crate::stack;
-use crate::{Grantee, Notice, Severity};
+use crate::{Notice, Severity};
 
 pub const CALL_DEPTH_MAX: usize = 1000;
 pub const SLOTS_MAX: usize = 400_000;
@@ -128,13 +128,11 @@ impl<'run> Machine<'run> {
         }
         self.spend(8 + routine.unit.frame_slots / 8)?;
         push_arguments(self)?;
-        let grantee = self.grantee.map(|caller| grantee_inside(routine, caller)).transpose()?.flatten();
+        let (callers_rights, rights) = (self.rights(), self.rights_inside(routine)?);
         if routine.is_definer || routine.search_path.is_some() {
             self.require_no_own_schema(routine)?;
         }
-        let callers_rights = (self.grantee, self.is_in_definer, self.is_guarding);
-        self.is_guarding |= self.grantee.is_some() && grantee.is_none_or(|it| it.check(&routine.unit.guarded).is_err());
-        (self.grantee, self.is_in_definer) = (grantee, self.is_in_definer || routine.is_definer && grantee.is_none());
+        self.set_rights(rights);
         let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
         self.slots.resize_with(frame + routine.unit.frame_slots, Value::default);
         let caller = (self.frame, self.frame_slots, self.linkage.routine, self.call_depth, self.snapshots.in_use);
@@ -153,7 +151,7 @@ impl<'run> Machine<'run> {
         };
         let outcome = outcome.and_then(|_| result(self, routine));
         (self.frame, self.frame_slots, self.linkage.routine, self.call_depth, self.snapshots.in_use) = caller;
-        (self.grantee, self.is_in_definer, self.is_guarding) = callers_rights;
+        self.set_rights(callers_rights);
         self.is_in_stable = was_in_stable;
         if let Some(path) = callers_path {
             replace_search_path(path, self.access);
@@ -468,15 +466,4 @@ impl<'run> Machine<'run> {
             Ok(())
         }
     }
-}
-
-/// Whose privileges a function runs with. None means that it needs none. A reader may call any function, but gains nothing by
-/// that unless it has been granted `EXECUTE`.
-#[cold]
-fn grantee_inside<'run>(routine: &Routine, caller: &'run Grantee) -> Checked<Option<&'run Grantee>> {
-    if routine.is_definer && caller.is_granted(Privilege::Execute, &routine.execution.grants) {
-        return Ok(None);
-    }
-    caller.check([&routine.execution].into_iter().chain(&routine.unit.requirements))?;
-    Ok(Some(caller))
 }

@@ -55,14 +55,25 @@ impl<'run> Machine<'run> {
 
     pub(super) fn inspector(&mut self) -> (&mut Inspector, &mut Held<'run>, &mut dyn Access) {
         let is_administrator = self.level == crate::Group::Administrator;
+        let bars_temporary_tables = self.access.has_temporary_tables() && self.bars_temporary_tables();
         let Self { inspector, access, context, founder, memory, .. } = self;
         // A function may have a search path of its own.
         let search_path = search_path(*access);
-        inspector.take_if(|it| it.0.caller.search_path != search_path);
+        inspector.take_if(|it| {
+            it.0.caller.search_path != search_path || it.0.caller.bars_temporary_tables != bars_temporary_tables
+        });
         let (inspector, held) = &mut **inspector.get_or_insert_with(|| {
             let site = access.placement().site_name(access.site()).into();
             let (session, founder) = (context.session.clone(), (*founder).into());
-            let caller = Caller { session, founder, site, is_administrator, is_in_definer: false, search_path };
+            let caller = Caller {
+                session,
+                founder,
+                site,
+                is_administrator,
+                is_in_definer: false,
+                bars_temporary_tables,
+                search_path,
+            };
             Box::new((Inspector::new(caller), Held::new(memory)))
         });
         (inspector, held, *access)

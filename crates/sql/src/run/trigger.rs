@@ -276,15 +276,17 @@ impl Machine<'_> {
         result
     }
 
-    /// A trigger runs under the session's scope, even in a cascade. It guards its table, so no role but an administrator can
-    /// keep rows from it by choosing a narrower one than its own.
+    /// A trigger runs under the session's scope, and with its statement's rights, even in a cascade. It guards its table, so no
+    /// role but an administrator can keep rows from it by choosing a narrower scope than its own.
     fn as_trigger<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
         // `NEW` and `OLD` have the true numbers of counters, so its other reads must have too.
-        let outer = (self.scope, self.is_guarding, self.counting.take());
+        let (outer, rights) = ((self.scope, self.causes_rights, self.counting.take()), self.rights());
+        self.causes_rights.take().into_iter().for_each(|rights| self.set_rights(rights));
         self.scope = scope::of_session(self.context.session.settings.as_deref());
         self.is_guarding |= self.level != Group::Administrator;
         let outcome = run(self);
-        (self.scope, self.is_guarding, self.counting) = outer;
+        (self.scope, self.causes_rights, self.counting) = outer;
+        self.set_rights(rights);
         outcome
     }
 }

@@ -14,6 +14,8 @@ pub struct Caller {
     pub is_administrator: bool,
     /// A `SECURITY DEFINER` function runs as its owner.
     pub is_in_definer: bool,
+    /// Whether a name that finds a temporary table is refused.
+    pub bars_temporary_tables: bool,
     /// The one in force, which inside a function may not be the session's. None is the default.
     pub search_path: Option<String>,
 }

@@ -48,13 +48,13 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
     }
     let mut loader = Loader::new(caller, &tables);
     catalog.schema(PUBLIC)?.into_iter().chain(catalog.schemas()?).for_each(|schema| loader.add_schema(schema));
+    if catalog.access.has_temporary_tables() {
+        loader.objects.schemas.push(Schema { oid: TEMPORARY_SCHEMA, name: catalog::TEMPORARY_SCHEMA.into() });
+    }
     for name in catalog.search_path() {
         let objects = &mut loader.objects;
         let schema = objects.schema_named(&name).filter(|schema| !objects.search_path.contains(schema));
         objects.search_path.extend(schema);
-    }
-    if catalog.access.has_temporary_tables() {
-        loader.objects.schemas.push(Schema { oid: TEMPORARY_SCHEMA, name: catalog::TEMPORARY_SCHEMA.into() });
     }
     tables::as_relations().iter().for_each(|relation| loader.add_relation(relation.clone()));
     for mut stored in catalog.stored_types()? {

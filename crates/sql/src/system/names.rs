@@ -2,7 +2,7 @@
 
 use tidemark_value::{Modifier, Type, Value, array, is_aggregate, is_function};
 
-use super::objects::{CATALOG_SCHEMA, Objects, Relation, Routine, hashed_oid};
+use super::objects::{CATALOG_SCHEMA, Objects, Relation, Routine, TEMPORARY_SCHEMA, hashed_oid};
 use super::tables::types::{self, PSEUDO_TYPES};
 use crate::catalog::{identifiers, quoted, resolve_type};
 use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error};
@@ -36,8 +36,9 @@ pub fn look_up(objects: &Objects, of: Type, given: &Value) -> Checked<Value> {
 
 /// As [`look_up`], but NULL if there is no such object.
 pub fn look_up_if_any(objects: &Objects, of: Type, name: &Value) -> Checked<Value> {
+    let kept = [sqlstate::SYNTAX_ERROR, sqlstate::INVALID_NAME, sqlstate::INSUFFICIENT_PRIVILEGE];
     match look_up(objects, of, name) {
-        Err(error) if ![sqlstate::SYNTAX_ERROR, sqlstate::INVALID_NAME].contains(&error.code) => Ok(Value::Null),
+        Err(error) if !kept.contains(&error.code) => Ok(Value::Null),
         found => found,
     }
 }
@@ -54,6 +55,9 @@ pub fn oid_named(objects: &Objects, of: Type, text: &str) -> Checked<u32> {
                 .and_then(|schema| objects.schema_name(schema))
                 .map_or(name.clone(), |schema| format!("{schema}.{name}"));
             let relation = objects.relation_named(schema, &name);
+            if objects.caller.bars_temporary_tables && relation.is_some_and(|it| it.schema == TEMPORARY_SCHEMA) {
+                return Err(crate::temporary::barred());
+            }
             relation.map(|relation| relation.oid).ok_or_else(|| missing(sqlstate::UNDEFINED_TABLE, "relation", &shown))
         }
         Type::Regtype => type_named(objects, text),

@@ -248,10 +248,11 @@ impl Objects {
         self.schemas.iter().find(|schema| schema.name == name).map(|schema| schema.oid)
     }
 
-    /// Where a name without a schema is looked for. Unless the path has a place for `pg_catalog`, that comes first.
+    /// Where a name without a schema is looked for. Unless the path has places for them, `pg_temp` and `pg_catalog` come first.
     pub fn searched_schemas(&self) -> impl Iterator<Item = u32> {
         let implicit = (!self.search_path.contains(&CATALOG_SCHEMA)).then_some(CATALOG_SCHEMA);
         let temporary = self.schema_name(TEMPORARY_SCHEMA).map(|_| TEMPORARY_SCHEMA);
+        let temporary = temporary.filter(|schema| !self.search_path.contains(schema));
         temporary.into_iter().chain(implicit).chain(self.search_path.iter().copied())
     }
 

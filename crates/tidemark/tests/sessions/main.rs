@@ -16,6 +16,7 @@ mod lookups;
 mod messages;
 mod new_storage;
 mod notifications;
+mod other_rights;
 mod outages;
 mod outcomes;
 mod placed_tables;

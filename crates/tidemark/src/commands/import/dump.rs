@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, Read, Seek};
 
 use anyhow::{Context, bail, ensure};
-use pg_query::protobuf::{self as pg, AlterTableType, ConstrType, a_const::Val};
+use pg_query::protobuf::{self as pg, AlterTableType, ConstrType, ObjectType, a_const::Val};
 use pg_query::{Node, NodeEnum, ParserOptions};
 use tidemark_sql::{qualified_name, quoted};
 
@@ -32,6 +32,8 @@ pub enum Kind {
         /// By column, but for arrays.
         types: BTreeMap<String, ColumnType>,
     },
+    /// The same, for one that makes this view or materialized view.
+    View(String),
     /// It runs after them: a foreign key, a constraint that is NOT VALID, a trigger, a comment, which may be on those, or a refresh.
     Late(Option<ForeignKey>),
     /// A call of `setval`.
@@ -39,7 +41,14 @@ pub enum Kind {
     /// A COPY, whose rows begin at this byte and line.
     Rows { table: String, columns: Vec<String>, start: u64, first_line: u64, count: u64 },
     /// `OWNER TO`. Objects have no owners here, and that role need not exist.
-    Ownership,
+    Ownership { owner: String, object: Owned },
+}
+
+pub enum Owned {
+    /// A table, a view or a sequence.
+    Relation(String),
+    Routine,
+    Other,
 }
 
 pub struct ColumnType {
@@ -202,7 +211,15 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
             name: name_of(create.relation.as_ref())?,
             types: create.table_elts.iter().filter_map(column_and_type).collect(),
         },
-        NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
+        NodeEnum::ViewStmt(create) => Kind::View(name_of(create.view.as_ref())?),
+        NodeEnum::CreateTableAsStmt(create) => {
+            Kind::View(name_of(create.into.as_ref().and_then(|it| it.rel.as_ref()))?)
+        }
+        NodeEnum::AlterOwnerStmt(alter) => {
+            use ObjectType::{ObjectFunction, ObjectProcedure, ObjectRoutine};
+            let is_routine = matches!(alter.object_type(), ObjectFunction | ObjectProcedure | ObjectRoutine);
+            ownership(alter.newowner.as_ref(), if is_routine { Owned::Routine } else { Owned::Other })
+        }
         NodeEnum::CommentStmt(_) | NodeEnum::CreateTrigStmt(_) | NodeEnum::RefreshMatViewStmt(_) => Kind::Late(None),
         // `pg_dump` writes this only for a constraint that is NOT VALID, which the rows need not pass.
         NodeEnum::AlterDomainStmt(_) => Kind::Late(None),
@@ -226,7 +243,9 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
                 && let Some(NodeEnum::AlterTableCmd(command)) = inner(only) =>
         {
             match (command.subtype(), command.def.as_deref().and_then(inner)) {
-                (AlterTableType::AtChangeOwner, _) => Kind::Ownership,
+                (AlterTableType::AtChangeOwner, _) => {
+                    ownership(command.newowner.as_ref(), Owned::Relation(name_of(alter.relation.as_ref())?))
+                }
                 (kind, _) if kind.as_str_name().contains("Trig") => Kind::Late(None),
                 (_, Some(NodeEnum::Constraint(key))) if key.contype() == ConstrType::ConstrForeign => {
                     Kind::Late(Some(ForeignKey {
@@ -242,6 +261,11 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
         }
         _ => Kind::Schema,
     })
+}
+
+/// `CURRENT_USER` has no name.
+fn ownership(owner: Option<&pg::RoleSpec>, object: Owned) -> Kind {
+    Kind::Ownership { owner: owner.map(|role| role.rolename.clone()).unwrap_or_default(), object }
 }
 
 fn kind_of_call(select: &pg::SelectStmt) -> Option<Kind> {

@@ -5,6 +5,7 @@
 //! request id and a note in the progress file, so an import that is run again repeats none.
 
 mod dump;
+mod hazards;
 mod references;
 mod rehearsal;
 
@@ -135,7 +136,8 @@ impl Import {
             text: format!("ALTER TABLE {table} SET (tidemark.owner_column = {})", literal(column)),
         });
         let settings = steps(|kind| matches!(kind, Kind::Setting)).chain(ours).collect();
-        let before_rows = steps(|kind| matches!(kind, Kind::Schema | Kind::Table { .. })).chain(owners).collect();
+        let before_rows =
+            steps(|kind| matches!(kind, Kind::Schema | Kind::Table { .. } | Kind::View(_))).chain(owners).collect();
         let (dump, mut after_rows) =
             (references::Dump { file: &file, statements: &statements, spread: &spread }, Vec::new());
         for statement in &statements {
@@ -171,6 +173,7 @@ impl Import {
         let home = self.endpoints.direct(&self.home)?;
         self.runtime.block_on(async {
             let (mut site, mut counters) = (home.connect(0).await.context("cannot connect")?, Vec::new());
+            hazards::require_none(&mut site, &self.statements).await?;
             for statement in &self.statements {
                 // No rollback undoes a `setval` of a sequence that is there already.
                 if let Kind::Counter { sequence, .. } = &statement.kind
