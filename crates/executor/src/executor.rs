@@ -204,7 +204,8 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             if notifications::are_pending(access) {
                 notifications::publish(program.seed, program.process_id, access)?;
             }
-            let Some(call) = program.calls.last().filter(|call| program.room().is_some() && !call.read_only) else {
+            // A block may have turned read-only after it filled a temporary table.
+            let Some(call) = program.room().and_then(|_| program.calls.iter().rfind(|call| !call.read_only)) else {
                 return Ok(());
             };
             run.engine.end_transaction(&mut Guard::new(access, call, run.rights, false).in_room(program.room()))

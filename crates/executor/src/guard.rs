@@ -13,7 +13,7 @@ use tidemark_base::{
     PackedPage, Packing, Page, Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
     TableId, adapter,
 };
-use tidemark_sql::temporary::Room;
+use tidemark_sql::temporary::{self, Room};
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
 
@@ -44,6 +44,8 @@ pub struct Guard<'a> {
     pub has_written_rows: bool,
     pub has_written_any: bool,
     pub has_written_schema: bool,
+    /// The same for the session's own part of the catalog.
+    pub has_defined_temporary: bool,
     /// How many times it has let a table's row be written.
     pub rows_written: u64,
     notes: Option<Notes>,
@@ -85,6 +87,7 @@ impl<'a> Guard<'a> {
             has_written_rows: false,
             has_written_any: false,
             has_written_schema: false,
+            has_defined_temporary: false,
             rows_written: 0,
             notes: None,
             stopwatch: None,
@@ -118,10 +121,11 @@ impl<'a> Guard<'a> {
 
     /// For a key that is to be written.
     #[inline]
-    fn stored(&self, key: Bytes) -> Bytes {
+    fn stored(&mut self, key: Bytes) -> Bytes {
         if !is_temporary(&key) {
             return key;
         }
+        self.has_defined_temporary |= Fragment::of(&key) == temporary::CATALOG;
         self.room.expect("no temporary table is made or found without a room").stored(&key, self.inner)
     }
 
@@ -488,7 +492,9 @@ impl Access for Guard<'_> {
     }
 }
 
+/// Whether it is a session's own name for a key, and not yet the store's.
 #[inline]
 fn is_temporary(key: &[u8]) -> bool {
-    Fragment::of(key).table.is_temporary()
+    let table = Fragment::of(key).table;
+    table.is_temporary() && table != temporary::ROOMS
 }

@@ -356,7 +356,7 @@ pub struct Answer {
     /// For [`Call::taken`]. Likewise.
     #[cbor(n(12), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
-    /// Set if it has changed the schema or roles.
+    /// Set if it has changed the schema, roles or the definition of a temporary table.
     #[n(20)]
     pub has_defined: Option<()>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.

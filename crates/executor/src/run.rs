@@ -459,7 +459,9 @@ impl Run<'_> {
             }
             Input::Counters => tidemark_sql::tell_counters(access).map(|()| empty_answer()),
             Input::RowClaims(upkeep) => upkeep.apply(access).map(|()| empty_answer()),
-            Input::Sweep(keys) => notifications::sweep(keys, access).map(|()| empty_answer()),
+            Input::Sweep(keys) => notifications::sweep(keys, access)
+                .and_then(|()| tidemark_sql::temporary::sweep(keys, access))
+                .map(|()| empty_answer()),
             Input::Slot(write) => write.make(access).map(|()| empty_answer()),
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
@@ -573,7 +575,7 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
 fn add_findings(answer: &mut Answer, guard: &mut Guard) {
     let is_reported = |&rows: &u64| rows >= REPORTED_ROWS_MIN || is_forwarded(guard) && (rows > 0 || answer.can_write);
     answer.rows_written = Some(guard.rows_written).filter(is_reported);
-    answer.has_defined = guard.has_written_schema.then_some(());
+    answer.has_defined = (guard.has_written_schema || guard.has_defined_temporary).then_some(());
     guard.move_notes_to(&mut answer.notes);
     answer.is_fruitless &= !guard.has_written_any && (answer.can_change_rows || answer.notes.for_update.is_empty());
 }

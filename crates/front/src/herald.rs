@@ -1,23 +1,17 @@
-//! Wakes a node's listeners when it has new [notifications](tidemark_sql::notifications), and sweeps their rows away.
+//! Wakes a node's listeners when it has new [notifications](tidemark_sql::notifications).
 //!
 //! A node has hundreds of views a second. So one task looks at them, and only while somebody is listening.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_executor::{Call, Input, Program, Statement};
-use tidemark_sql::notifications::{last_number, unswept};
+use tidemark_sql::notifications::last_number;
 use tokio::sync::{Notify, watch};
 
-use crate::Backend;
-use crate::looks::{look_in_background, next_look};
 use crate::shared::Front;
 
 /// After a look that has found nothing new. A look takes some tens of microseconds.
 const PAUSE: Duration = Duration::from_millis(3);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// Several nodes need not sweep the same rows, so each looks this many intervals after the last time, at random.
-const SWEEP_INTERVALS: std::ops::Range<u32> = 2..8;
 
 #[derive(Default)]
 pub struct Herald {
@@ -50,22 +44,6 @@ pub async fn wake_listeners(front: Arc<Front>) {
         }
         if herald.last.receiver_count() == 0 {
             herald.has_listener.notified().await;
-        }
-    }
-}
-
-/// Never returns.
-pub async fn sweep_notifications(backend: Arc<dyn Backend>) {
-    loop {
-        for _ in 0..rand::random_range(SWEEP_INTERVALS) {
-            next_look(SWEEP_INTERVAL).await;
-        }
-        while let Some(keys) = look_in_background(&backend, unswept).await.filter(|keys| !keys.is_empty()) {
-            let is_last = keys.len() < tidemark_sql::notifications::SWEPT_ROWS_MAX;
-            let program = Program::of(Call::new(Statement::plain(""), Input::Sweep(keys)));
-            if !matches!(backend.run(&program).await, tidemark_core::Outcome::Finished(_)) || is_last {
-                break;
-            }
         }
     }
 }

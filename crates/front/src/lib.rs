@@ -29,6 +29,7 @@ mod shedding;
 mod spare_core;
 mod statements;
 mod surveyor;
+mod sweeper;
 mod tally;
 mod threads;
 mod unauthenticated;

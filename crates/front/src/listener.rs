@@ -72,7 +72,8 @@ pub async fn serve(
     background.spawn(tell_of_counters(front.backend.clone()));
     background.spawn(crate::claim_expiry::expire_claims(front.backend.clone()));
     background.spawn(crate::herald::wake_listeners(front.clone()));
-    background.spawn(crate::herald::sweep_notifications(front.backend.clone()));
+    background.spawn(crate::sweeper::sweep_notifications(front.backend.clone()));
+    background.spawn(crate::sweeper::sweep_rooms(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
     background.spawn(close_sessions_while_not_serving(front.clone()));
     background.spawn(stop_dropped_roles(front.clone()));

@@ -21,7 +21,7 @@ pub async fn next_look(interval: Duration) {
 /// For a look that may have many rows to go through. None if the node cannot tell just now.
 pub async fn look_in_background<T: Send + 'static>(
     backend: &Arc<dyn Backend>,
-    look: fn(&mut dyn Access) -> Result<T, Error>,
+    look: impl Fn(&mut dyn Access) -> Result<T, Error> + Send + 'static,
 ) -> Option<T> {
     let backend = backend.clone();
     tokio::task::spawn_blocking(move || backend.read_newest(look)).await.ok()?.map(|(found, _)| found)

@@ -40,6 +40,8 @@ pub struct Locks<Repetition> {
     renewal: Option<Repetition>,
     /// Whether there has been a rollback to a savepoint since [`Self::release_undone`].
     pub may_have_undone: bool,
+    /// See [`Self::follow_definitions`].
+    has_defined: bool,
 }
 
 struct Hold {
@@ -94,6 +96,7 @@ impl<Repetition> Default for Locks<Repetition> {
             is_row_stale: false,
             renewal: None,
             may_have_undone: false,
+            has_defined: false,
         }
     }
 }
@@ -129,6 +132,18 @@ impl<Repetition> Locks<Repetition> {
     #[inline]
     pub fn room(&self) -> Option<Room> {
         self.holds.iter().find_map(|hold| Room::of(hold.lock))
+    }
+
+    /// Keeps the session's reads from before a change of its temporary tables, where a name could mean another table. Once a
+    /// statement `has_defined` something, that goes by the next position at which a write of the session is `committed`.
+    pub fn follow_definitions(&mut self, has_defined: bool, committed: Option<Position>) {
+        self.has_defined |= has_defined;
+        if let Some(position) = committed
+            && std::mem::take(&mut self.has_defined)
+        {
+            let rooms = self.holds.iter_mut().filter(|hold| Room::of(hold.lock).is_some());
+            rooms.for_each(|hold| hold.taken_at = hold.taken_at.max(position));
+        }
     }
 
     /// Its temporary tables go with that.

@@ -18,7 +18,7 @@ use tidemark_base::{Access, Direction, Fragment, LayoutId, Row, SiteId, TableId,
 
 use crate::catalog;
 use crate::error::{Result, SqlError, fail, sqlstate};
-use crate::temporary::{self, Room};
+use crate::temporary::Room;
 
 const TERM: Duration = Duration::from_secs(15);
 const PAGE_ROWS: usize = 256;
@@ -216,10 +216,8 @@ impl Claim {
             access.delete(key)?;
             access.delete(lease_key)?;
         }
-        if Room::among(&holding.held) != had_room {
-            let rows = all_rows(access)?;
-            let holdings = rows.values().map(|row| decode(&row.value)).collect::<Result<Vec<_>>>()?;
-            temporary::sweep(&holdings.iter().filter_map(|it| Room::among(&it.held)).collect(), access)?;
+        if let Some(room) = had_room.filter(|&room| Room::among(&holding.held) != Some(room)) {
+            room.leave(access)?;
         }
         Ok(result)
     }
@@ -276,6 +274,14 @@ fn all_rows(access: &mut dyn Access) -> Result<BTreeMap<Bytes, Row>> {
         }
     }
     Ok(rows)
+}
+
+/// Those that a session of the site holds.
+pub(crate) fn rooms_in_use(access: &mut dyn Access) -> Result<BTreeSet<Room>> {
+    all_rows(access)?
+        .values()
+        .filter_map(|row| decode(&row.value).map(|it| Room::among(&it.held)).transpose())
+        .collect()
 }
 
 /// Fails unless the session still has these `locks`. It may have released one since it gave the write up as in doubt.

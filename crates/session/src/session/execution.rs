@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::Moment;
+use tidemark_base::{Moment, Position};
 use tidemark_core::Refusal;
 use tidemark_executor::Answer;
 use tidemark_sql::Tag;
@@ -47,7 +47,8 @@ impl<H: Host> Session<H> {
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
-        if self.may_stream(ending) {
+        // A stream plans its query again, without the session's temporary tables.
+        if self.may_stream(ending) && self.runner.locks.room().is_none() {
             transaction.allow_stream();
         }
         let is_replayed = ending == Ending::Commit && transaction.has_written();
@@ -68,7 +69,7 @@ impl<H: Host> Session<H> {
         match progress {
             Ok(Conclusion::Open(transaction, ref results)) if self.is_plain(results) => {
                 let now = self.host().now();
-                self.keep_open(transaction, now);
+                self.keep_open(transaction, results, now);
                 self.reply_at_once(results, ending, now.since(limit.began));
             }
             Ok(Conclusion::Committed(ref results)) if self.is_plain(results) => {
@@ -133,7 +134,7 @@ impl<H: Host> Session<H> {
                 (None, Some(errors::not_at_standby(conclusion.absent(), &self.runner.location.plan.placement)))
             }
             Conclusion::Open(transaction, results) => {
-                self.keep_open(transaction, now);
+                self.keep_open(transaction, &results, now);
                 (Some(results), None)
             }
             Conclusion::Committed(results) => {
@@ -142,7 +143,7 @@ impl<H: Host> Session<H> {
             }
             Conclusion::RolledBack(results) => (Some(results), None),
             Conclusion::CallFailed(transaction, results, cause) => {
-                self.keep_open(transaction, now);
+                self.keep_open(transaction, &results, now);
                 (Some(results), Some(self.runner.explain(&cause)))
             }
             Conclusion::InDoubt => (None, Some(errors::outcome_unknown())),
@@ -164,7 +165,8 @@ impl<H: Host> Session<H> {
         error.map_or(Ok(()), Err)
     }
 
-    fn keep_open(&mut self, mut transaction: Box<Transaction>, now: Moment) {
+    fn keep_open(&mut self, mut transaction: Box<Transaction>, results: &Results, now: Moment) {
+        self.note_definitions(results, None);
         transaction.await_client(now);
         self.block.transaction = Some(transaction);
     }
@@ -172,6 +174,15 @@ impl<H: Host> Session<H> {
     fn note_commit(&mut self, results: &Results, is_write: bool, latency: Duration) {
         self.host().record(Metric::Committed { is_write, latency });
         self.history.note_commit(results.receipt.clone());
+        self.note_definitions(results, is_write.then_some(results.receipt.position));
+    }
+
+    #[inline]
+    fn note_definitions(&mut self, results: &Results, committed: Option<Position>) {
+        if self.runner.locks.room().is_some() {
+            let has_defined = results.answers.iter().any(|answer| answer.has_defined.is_some());
+            self.runner.locks.follow_definitions(has_defined, committed);
+        }
     }
 
     fn note_ran(&mut self, results: Option<&Results>, error: Option<&SqlError>, ending: Ending, wait: Duration) {

@@ -8,8 +8,7 @@ use crate::stream::Stream;
 impl Transaction {
     /// Lets its last call give only the first of its rows. An answer under a request id may have to be kept whole.
     pub fn allow_stream(&mut self) {
-        let is_allowed =
-            self.has_unanswered() && !self.has_request_id() && !self.awaits_request_id && self.program.room().is_none();
+        let is_allowed = self.has_unanswered() && !self.has_request_id() && !self.awaits_request_id;
         self.program.calls.last_mut().into_iter().for_each(|call| call.may_be_cut = is_allowed);
     }
 

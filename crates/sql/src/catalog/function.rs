@@ -99,6 +99,11 @@ impl std::fmt::Display for Signature {
 }
 
 impl Argument {
+    /// As SQL. That is its domain's, if it has one.
+    pub fn type_name(&self) -> String {
+        self.domain.map_or_else(|| self.of.to_string(), |domain| domain.describe(self.of))
+    }
+
     pub fn modifier(&self) -> Modifier {
         self.domain.unwrap_or_default()
     }

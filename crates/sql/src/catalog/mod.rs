@@ -321,7 +321,7 @@ impl<'run> Catalog<'run> {
     /// Lets every site reclaim the rows of a table or an index, once none can be using them.
     pub fn discard_rows(&mut self, id: TableId) -> Result<(), Stop> {
         match self.access.is_schema_change_immediate() {
-            _ if id.is_temporary() => temporary::clear(id, self.access),
+            _ if id.is_temporary() => temporary::discard(id, self.access).map(drop),
             true => self.access.drop_table(id),
             false => self.access.put(garbage_key(id), encoding::encode(&id).into()).map(drop),
         }

@@ -124,6 +124,9 @@ pub struct Table {
     /// Only for a temporary table.
     #[n(27)]
     pub on_commit: Option<OnCommit>,
+    /// Likewise: [what its texts meant](crate::compile::seals_of) when they were written.
+    #[n(49)]
+    pub seals: Option<Vec<u32>>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -286,6 +289,7 @@ impl Table {
             is_populated: None,
             is_being_rewritten: None,
             on_commit: None,
+            seals: None,
             follows_other_feed: false,
         }
     }

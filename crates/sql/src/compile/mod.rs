@@ -46,6 +46,7 @@ mod row;
 mod row_json;
 mod row_value;
 mod scope;
+mod seals;
 mod seek;
 mod seek_order;
 mod select;
@@ -76,6 +77,7 @@ pub use routine::compile_attached;
 pub use routine::{compile_function, failing_routine};
 pub use row_value::shape_of;
 use scope::Scope;
+pub use seals::{require_sealed, seals_of};
 pub use step::Late;
 pub use stored::meaning_as_written;
 pub use stored::{

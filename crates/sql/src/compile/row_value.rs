@@ -71,8 +71,10 @@ impl<'run> Compiler<'run> {
         columns.iter_mut().zip(names).for_each(|((alias, _), name)| alias.clone_from(name));
         let nullable = self.nullable_rows.iter().find(|row| row.0 == *first).copied();
         let is_named = table.is_some() || self.view_rows.iter().any(|row| row.0 == *first);
+        // A type is kept for the life of the process, so the row of a temporary table is only a record.
+        let table = table.as_ref().filter(|table| !table.id.is_temporary());
         // In a view, the table may have had columns hidden.
-        let table = table.as_ref().map(|table| self.catalog.table(&table.name)).transpose()?.flatten();
+        let table = table.map(|table| self.catalog.table(&table.name)).transpose()?.flatten();
         let of =
             table.filter(|it| it.visible_columns().count() == columns.len()).map(|it| it.row_type()).transpose()?;
         let row = |compiler: &mut Self| {

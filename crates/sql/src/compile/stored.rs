@@ -231,7 +231,7 @@ impl Compiler<'_> {
         Ok(Some(written_name(&found)))
     }
 
-    fn stored_text(&mut self, source: &str, setting: &Setting, search_path: Option<String>) -> Result {
+    pub(super) fn stored_text(&mut self, source: &str, setting: &Setting, search_path: Option<String>) -> Result {
         let relations = match setting {
             Setting::Query(view) => {
                 let view = View { source: source.to_owned(), search_path, ..(**view).clone() };

@@ -350,6 +350,7 @@ impl Compiler<'_> {
             _ => Privilege::Update,
         };
         self.require(privilege, &table);
+        super::require_sealed(&table, &mut self.catalog)?;
         self.compile_indexes(&table)?;
         self.unit.tables.note_write(&table, &kind);
         if !target.returning.is_empty() {

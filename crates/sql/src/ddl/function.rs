@@ -87,6 +87,10 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
     let (mut functions, mut has_grants) = (catalog.functions(name)?, false);
     match functions.iter_mut().find(|other| other.input_types() == function.input_types()) {
         None => functions.push(function.clone()),
+        Some(old) if !old.inputs().map(domain_oid).eq(function.inputs().map(domain_oid)) => {
+            let what = format!("a second function {name} whose arguments differ only in their domains");
+            return Err(unsupported(what, "Give it another name, or drop the first.").into());
+        }
         Some(old) if written.or_replace => {
             check_replacement(old, &function)?;
             super::extension::require_no_part(&old.signature(), catalog)?;
@@ -170,22 +174,30 @@ pub fn drop_all(
 /// The function that `DROP FUNCTION` means, if there is one.
 pub fn find(name: &Name, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<Option<Signature>> {
     let functions = catalog.functions_written_as(name)?;
-    let mut all = functions.iter().map(Function::signature);
-    match types {
-        None if functions.len() > 1 => {
-            Err(fail(sqlstate::AMBIGUOUS_FUNCTION, format!("function name \"{name}\" is not unique")).into())
-        }
-        None => Ok(all.next()),
-        Some(types) => {
-            let types = types.iter().map(|written| Ok(catalog.resolve_type(written)?.0)).collect::<Result<Vec<_>>>()?;
-            // A procedure may be named with or without its outputs.
-            let has_inputs =
-                |it: &&Function| it.arguments.iter().filter(|it| it.input).map(|it| it.of).eq(types.iter().copied());
-            Ok(all
-                .find(|function| function.inputs == types)
-                .or_else(|| functions.iter().find(has_inputs).map(Function::signature)))
-        }
-    }
+    let Some(types) = types else {
+        let ambiguous = || fail(sqlstate::AMBIGUOUS_FUNCTION, format!("function name \"{name}\" is not unique"));
+        return if functions.len() > 1 {
+            Err(ambiguous().into())
+        } else {
+            Ok(functions.first().map(Function::signature))
+        };
+    };
+    let types = types.iter().map(|written| catalog.resolve_type(written)).collect::<Result<Vec<_>>>()?;
+    let are_written = |arguments: Vec<&Argument>| {
+        // An earlier release's backup names a function by its base types.
+        let is_written = |(it, &(of, modifier)): (&&Argument, &(Type, Modifier))| {
+            it.of == of && (catalog.is_restoring || domain_oid(it) == modifier.domain(of).map(|(it, _)| it.oid))
+        };
+        arguments.len() == types.len() && arguments.iter().zip(&types).all(is_written)
+    };
+    // A procedure may be named with or without its outputs.
+    let without_outputs =
+        || functions.iter().find(|it| are_written(it.arguments.iter().filter(|it| it.input).collect()));
+    Ok(functions.iter().find(|it| are_written(it.inputs().collect())).or_else(without_outputs).map(Function::signature))
+}
+
+fn domain_oid(argument: &Argument) -> Option<u32> {
+    argument.modifier().domain(argument.of).map(|(domain, _)| domain.oid)
 }
 
 /// Of a modifier, a function keeps only that.

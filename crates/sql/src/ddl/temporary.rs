@@ -3,10 +3,13 @@
 //! Only that session can read such a table, so nothing is validated or built afterwards. Nor can another see what depends on its
 //! objects, so no lasting object may depend on a temporary one.
 
-use tidemark_base::{Access, Direction, Fragment};
+use std::sync::Arc;
+
+use tidemark_base::{Access, Direction, Fragment, TableId};
 
 use super::{Statement, already_exists, excuse, index, index_form, table};
 use crate::catalog::{Catalog, OnCommit, TEMPORARY_SCHEMA, Table, full_name, is_temporary, name_beside, own_name};
+use crate::compile::{require_sealed, seals_of};
 use crate::error::{Checked, Result, SqlError, unsupported};
 use crate::indexing::PAGE_ROWS;
 use crate::run::note_all_rows_gone;
@@ -46,12 +49,15 @@ pub fn run(written: &Schema, statement: &mut Statement, catalog: &mut Catalog) -
                 return Err(unsupported(what, "Leave that out. A default may draw from an ordinary sequence.").into());
             }
             if let Some(name) = free_name(&written.name, written.if_not_exists, statement, catalog)? {
-                table::create(name, vec![], written, statement, catalog)?;
+                table::create(name.clone(), vec![], written, statement, catalog)?;
+                put_sealed(catalog.named_table(&name)?, catalog)?;
             }
             Tag::CreateTable
         }
         Schema::CreateIndex { table, if_not_exists, index, styles, concurrently: _ } => {
-            let mut table = (*catalog.existing_table(table)?).clone();
+            let table = catalog.existing_table(table)?;
+            require_sealed(&table, catalog)?;
+            let mut table = Arc::unwrap_or_clone(table);
             match &index.name {
                 Some(name) if *if_not_exists && catalog.is_taken(&name_beside(&table.name, name))? => {
                     excuse(true, already_exists(name), statement.notices)?
@@ -59,7 +65,7 @@ pub fn run(written: &Schema, statement: &mut Statement, catalog: &mut Catalog) -
                 _ => {
                     add_index(&mut table, index, statement, catalog)?;
                     table.indexes.last_mut().expect("it was just added").styles.clone_from(styles);
-                    catalog.put_table(table)?
+                    put_sealed(Arc::new(table), catalog)?
                 }
             }
             Tag::CreateIndex
@@ -68,7 +74,7 @@ pub fn run(written: &Schema, statement: &mut Statement, catalog: &mut Catalog) -
             for name in names {
                 let table = catalog.existing_table(name)?;
                 statement.require_no_cursor(&table, "truncate", catalog)?;
-                empty(&table, catalog.access)?;
+                empty(&table, catalog)?;
             }
             Tag::TruncateTable
         }
@@ -137,7 +143,7 @@ pub fn end_transaction(access: &mut dyn Access) -> Result {
     let catalog = &mut Catalog::new(access);
     for table in catalog.temporary_tables()? {
         match table.on_commit {
-            Some(OnCommit::DeleteRows) => empty(&table, catalog.access)?,
+            Some(OnCommit::DeleteRows) => empty(&table, catalog)?,
             Some(OnCommit::Drop) => catalog.drop_table(&table)?,
             None => {}
         }
@@ -145,9 +151,22 @@ pub fn end_transaction(access: &mut dyn Access) -> Result {
     Ok(())
 }
 
-fn empty(table: &Table, access: &mut dyn Access) -> Result {
-    note_all_rows_gone(table.id, access);
-    Ok(table.indexes_with_entries().chain([table.id]).try_for_each(|id| temporary::clear(id, access))?)
+fn put_sealed(table: Arc<Table>, catalog: &mut Catalog) -> Result {
+    let seals = Some(seals_of(&table, catalog)?).filter(|seals| !seals.is_empty());
+    Ok(catalog.put_table(Table { seals, ..Arc::unwrap_or_clone(table) })?)
+}
+
+/// A part that has too many rows to delete at once gets a new id instead.
+fn empty(table: &Table, catalog: &mut Catalog) -> Result {
+    note_all_rows_gone(table.id, catalog.access);
+    let (mut emptied, mut is_renewed) = (Table { first_serial: Some(table.oid_serial()), ..table.clone() }, false);
+    for id in emptied.indexes.iter_mut().map(|index| &mut index.id).chain([&mut emptied.id]) {
+        if !temporary::discard(*id, catalog.access)? {
+            id.serial = catalog.new_table_id(&table.name)?.serial | id.serial & TableId::INDEX;
+            is_renewed = true;
+        }
+    }
+    Ok(if is_renewed { catalog.put_table(emptied) } else { Ok(()) }?)
 }
 
 fn add_index(table: &mut Table, written: &IndexDefinition, statement: &Statement, catalog: &mut Catalog) -> Result {

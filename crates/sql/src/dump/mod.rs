@@ -262,7 +262,8 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         if function.extension.is_none() {
             add("function", &function.name, format!("CREATE OR REPLACE {head} LANGUAGE {language} AS {body}"));
         }
-        let signature = crate::catalog::signature(&shown_name(&function.name), &function.input_types());
+        let inputs = Vec::from_iter(function.inputs().map(|it| it.type_name()));
+        let signature = format!("{}({})", shown_name(&function.name), inputs.join(", "));
         if function.is_revoked_from_public {
             add("grant", &signature, format!("REVOKE EXECUTE ON FUNCTION {signature} FROM PUBLIC"));
         }

@@ -1,31 +1,49 @@
 //! `tidemark each` cuts a write into one part for each site. The parts share no snapshot and commit apart, so this accepts only
 //! the writes whose parts cannot bear on each other. It goes by the plan alone, so every site comes to the same verdict.
 
-use tidemark_base::Access;
+use std::sync::Arc;
+
+use tidemark_base::{Access, TableId};
 use tidemark_value::CastContext;
 
 use super::agreement::{Agreement, Subject};
-use crate::catalog::{Catalog, ReferentialAction, Table};
+use crate::Engine;
+use crate::catalog::{Catalog, ReferentialAction};
 use crate::error::{Result, unsupported};
-use crate::plan::{Chance, Conflict, Data, Expr, Insert, Plan, Select, Source, Unit, Write, WriteKind};
+use crate::plan::{
+    Action, Chance, Conflict, Data, Expr, Insert, Plan, Reference, Select, Source, Unit, Write, WriteKind,
+};
 
 /// All parts read the same clock, if it `has_one_time`.
-pub fn require_independent(write: &Write, plan: &Plan, has_one_time: bool, access: &mut dyn Access) -> Result {
+pub fn require_independent(
+    write: &Write,
+    plan: &Plan,
+    has_one_time: bool,
+    engine: &Engine,
+    access: &mut dyn Access,
+) -> Result {
     let refuse = |what: &str, hint| Err(unsupported(format!("{what} under `tidemark each`"), hint).into());
     if sole_owner(write).is_some() {
-        Ok(())
-    } else if plan.reads_clock && !has_one_time {
+        return Ok(());
+    }
+    let Effects { tables, plans } = effects_of(write, engine, &mut Catalog::new(access))?;
+    let all_plans = || plans.iter().map(|it| &**it).chain([plan]);
+    let functions = Vec::from_iter(all_plans().flat_map(|it| &it.routines).map(|(routine, _)| &routine.unit));
+    let for_each_site = "Run the statement at each site yourself, for the owners that it writes.";
+    if plan.reads_clock && !has_one_time {
         refuse("reading the clock before format 12", "Run `tidemark upgrade`, or give the time as a constant.")
-    } else if plan.routines.iter().any(|(routine, _)| routine.unit.writes) {
-        refuse("a function that writes", "Run the statement at each site yourself, for the owners that it writes.")
-    } else if plan.reads_feed_or_draw {
+    } else if functions.iter().any(|it| it.writes) {
+        refuse("a function or a trigger that writes", for_each_site)
+    } else if plans.iter().any(|it| matches!(&it.action, Action::Data(Data::Write(it)) if has_whole_trigger(it))) {
+        refuse("a trigger on the whole statement", for_each_site)
+    } else if all_plans().any(|it| it.reads_feed_or_draw) {
         refuse("reading a change feed, currval or lastval", "First copy what you need to another table.")
     } else if !keeps_owners(write) {
         refuse("setting the owner column", "Use a plain UPDATE, at a site that writes both owners' rows.")
-    } else if !reads_no_other_part(write, plan, &mut Catalog::new(access))? {
+    } else if tables.iter().any(|table| reads_other_part(write, &functions, table)) {
         let hint = "Join it on the owner column, and not in a function; or first copy what you need to another table.";
         refuse("reading other owners' rows of a table that is written", hint)
-    } else if plan.routines.iter().any(|(routine, _)| samples(&routine.unit))
+    } else if functions.iter().any(|it| samples(it))
         || !plan.chances.iter().all(|chance| concerns_one_site(chance, write))
     {
         let hint = "End each ORDER BY with the primary key's columns, and first store what is drawn once for all rows.";
@@ -61,43 +79,57 @@ fn keeps_owners(write: &Write) -> bool {
         || matches!(write.kind, WriteKind::Insert(Insert { conflict: Conflict::Update(excluded, _), .. }) if is_of(excluded))
 }
 
-/// Foreign keys' actions write tables too, and a key that crosses owners writes other parts' rows.
-fn reads_no_other_part(write: &Write, plan: &Plan, catalog: &mut Catalog) -> Result<bool> {
-    let is_apart = |table: &Table, crosses: bool| {
-        let mut reads =
-            write.reaches.iter().filter(|reach| reach.table.id == table.id && (crosses || !reach.is_written));
-        reads.all(|reach| !crosses && reach.by_values.keeps_to_written())
-            && !plan.routines.iter().any(|(routine, _)| routine.unit.tables.reads(table.id))
-    };
+/// What a write comes to, with its foreign keys' actions.
+struct Effects {
+    /// Each with whether a key that crosses owners leads to it, so that other parts' rows are written.
+    tables: Vec<(TableId, bool)>,
+    /// Those of the actions. They have the triggers and the checks of their own tables.
+    plans: Vec<Arc<Plan>>,
+}
+
+fn effects_of(write: &Write, engine: &Engine, catalog: &mut Catalog) -> Result<Effects> {
     // Each table comes with the columns that are set, unless its rows are deleted.
     let assigned = write.kind.change().into_iter().flat_map(|it| &it.assignments).map(|it| it.0);
     let mut written =
         vec![(write.table.name.clone(), (!write.kind.deletes()).then(|| Vec::from_iter(assigned)), false)];
-    let mut next = 0;
-    while let Some((name, set, crosses)) = written.get(next).cloned() {
-        next += 1;
+    let mut effects = Effects { tables: Vec::new(), plans: Vec::new() };
+    while let Some((name, set, crosses)) = written.get(effects.tables.len()).cloned() {
         let table = catalog.named_table(&name)?;
-        if !is_apart(&table, crosses) {
-            return Ok(false);
-        }
+        effects.tables.push((table.id, crosses));
         for child in &table.referenced_by {
-            for key in catalog.named_table(child)?.foreign_keys.iter().filter(|key| key.parent == name) {
+            let child = catalog.named_table(child)?;
+            for key in child.foreign_keys.iter().filter(|key| key.parent == name) {
                 let action = match &set {
                     None => key.rules.on_delete,
                     Some(set) if set.iter().any(|it| key.parent_columns.contains(it)) => key.rules.on_update,
                     Some(_) => continue,
                 };
+                if matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict) {
+                    continue;
+                }
+                let (text, types) = Reference::new(key, child.clone(), table.clone())?.action(action, set.is_none());
+                effects.plans.push(engine.plan(&text, &types, catalog.access)?);
                 let sets = set.is_some() || action != ReferentialAction::Cascade;
-                let effect = (child.clone(), sets.then(|| key.columns.clone()), crosses || !key.crossings.is_empty());
-                if !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict)
-                    && !written.contains(&effect)
-                {
+                let effect =
+                    (child.name.clone(), sets.then(|| key.columns.clone()), crosses || !key.crossings.is_empty());
+                if !written.contains(&effect) {
                     written.push(effect);
                 }
             }
         }
     }
-    Ok(true)
+    Ok(effects)
+}
+
+fn reads_other_part(write: &Write, functions: &[&Unit], &(table, crosses): &(TableId, bool)) -> bool {
+    let mut reads = write.reaches.iter().filter(|reach| reach.table.id == table && (crosses || !reach.is_written));
+    reads.any(|reach| crosses || !reach.by_values.keeps_to_written())
+        || functions.iter().any(|it| it.tables.reads(table))
+}
+
+/// Whether the write has a trigger that would see only one part of it.
+pub fn has_whole_trigger(write: &Write) -> bool {
+    write.triggers.iter().flat_map(|it| &it.firings).any(|it| !it.is_for_each_row || it.has_transitions)
 }
 
 /// Each site works out the new rows, and keeps those of its share. So every row must get the same owner everywhere, unless

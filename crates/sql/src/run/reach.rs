@@ -83,7 +83,7 @@ impl Machine<'_> {
             self.context.go_by(time);
         }
         if self.access.placement().owners().any(|owner| !owners.contains(&owner)) {
-            super::parts::require_independent(write, self.plan, has_one_time, self.access)?;
+            super::parts::require_independent(write, self.plan, has_one_time, self.engine(), self.access)?;
         }
         self.share = Some(Box::new(Share { row: write.row, owners }));
         Ok(())

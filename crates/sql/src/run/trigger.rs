@@ -114,10 +114,7 @@ impl Machine<'_> {
     /// Fires the `BEFORE STATEMENT` triggers, unless they have for this statement's cascades or its other parts.
     #[inline(never)]
     pub fn begin_triggers(&mut self, write: &Write, triggers: &Triggers) -> Result {
-        if self.share.is_some()
-            && super::parts::sole_owner(write).is_none()
-            && triggers.firings.iter().any(|it| !it.is_for_each_row || it.has_transitions)
-        {
+        if self.share.is_some() && super::parts::sole_owner(write).is_none() && super::parts::has_whole_trigger(write) {
             let hint = "Run the statement at each site yourself, for the owners that it writes.";
             return Err(unsupported("a trigger on the whole statement under `tidemark each`", hint).into());
         }

@@ -31,7 +31,7 @@ pub use functions::{SystemFunction, is_function, reference_lookup, resolve_funct
 pub use load::{row_type_oid, serial_oid, table_oid};
 pub use objects::DATABASE_NAME;
 use objects::Objects;
-pub use objects::is_hashed_oid;
+pub use objects::{hashed_oid, is_hashed_oid};
 pub use tables::{Computed, SystemTable, activity, find_table};
 use tidemark_base::{Access, TableId};
 use tidemark_value::Value;

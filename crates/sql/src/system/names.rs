@@ -4,7 +4,7 @@ use tidemark_value::{Modifier, Type, Value, array, is_aggregate, is_function};
 
 use super::objects::{CATALOG_SCHEMA, Objects, Relation, Routine, TEMPORARY_SCHEMA, hashed_oid};
 use super::tables::types::{self, PSEUDO_TYPES};
-use crate::catalog::{identifiers, quoted, resolve_type};
+use crate::catalog::{Argument, identifiers, quoted, resolve_type};
 use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error};
 use crate::syntax::parse_type_name;
 
@@ -158,7 +158,7 @@ pub fn routine_name(objects: &Objects, routine: &Routine, has_arguments: bool) -
     let is_plain =
         objects.searched_schemas().any(|schema| schema == routine.schema) && (has_arguments || !is_overloaded());
     let name = if is_plain { quoted(&routine.name) } else { full_name(objects, routine.schema, &routine.name) };
-    let inputs: Vec<_> = routine.function.inputs().map(|input| input.of.to_string()).collect();
+    let inputs: Vec<_> = routine.function.inputs().map(Argument::type_name).collect();
     if has_arguments { format!("{name}({})", inputs.join(",")) } else { name }
 }
 

@@ -55,3 +55,51 @@ fn a_long_temporary_table_is_scanned_whole_each_time() {
         assert_eq!(wire.value("SELECT sum(n) FROM t WHERE n % 2 = 0"), "6252500");
     }
 }
+
+#[test]
+fn a_write_is_refused_once_a_text_of_the_table_names_another_object() {
+    let (_cluster, mut wire, mut other) = start();
+    let function = |body| format!("CREATE FUNCTION f(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT {body}'");
+    let make = format!("CREATE SEQUENCE ids; CREATE TYPE tide AS ENUM ('ebb', 'flood'); {}", function("$1"));
+    let swap_labels = "ALTER TYPE tide RENAME VALUE 'ebb' TO 'low'; ALTER TYPE tide RENAME VALUE 'flood' TO 'ebb'";
+    let swap_function = format!("DROP FUNCTION f; {}", function("$1 + 1"));
+    for (definition, change) in [
+        ("(n int DEFAULT nextval('ids'))", "ALTER SEQUENCE ids RENAME TO old_ids; CREATE SEQUENCE ids"),
+        ("(n int DEFAULT nextval('ids'))", "DROP SEQUENCE ids; CREATE SEQUENCE ids"),
+        ("(n text DEFAULT enum_range(NULL, 'ebb'::tide)::text)", swap_labels),
+        ("(n int DEFAULT f(1))", &swap_function),
+        ("(n int CHECK (f(n) > 0))", &swap_function),
+        ("(n int, m int GENERATED ALWAYS AS (f(n)) STORED)", &swap_function),
+        ("(n int); CREATE INDEX ON t (f(n))", &swap_function),
+    ] {
+        other.value(&format!("{make}; SELECT 1"));
+        wire.value(&format!("CREATE TEMP TABLE t {definition}; INSERT INTO t DEFAULT VALUES; SELECT 1"));
+        other.value("ALTER SEQUENCE ids INCREMENT 2; ALTER TYPE tide ADD VALUE 'slack'; SELECT 1");
+        wire.check("INSERT INTO t DEFAULT VALUES", "INSERT 0 1; idle");
+        other.value(&format!("{change}; SELECT 1"));
+        wire.check("INSERT INTO t DEFAULT VALUES", "!0A000; idle");
+        assert_eq!(wire.value("SELECT count(*) FROM t"), "2");
+        wire.check("DROP TABLE t", "DROP TABLE; idle");
+        other.value("DROP SEQUENCE IF EXISTS ids, old_ids; DROP TYPE tide; DROP FUNCTION f; SELECT 1");
+    }
+}
+
+#[test]
+fn a_table_with_more_rows_than_a_statement_deletes_is_emptied_and_used_again() {
+    let (_cluster, mut wire, _) = start();
+    let fill = "INSERT INTO t SELECT n, -n FROM generate_series(1, 9000) n";
+    let oid = wire.value("CREATE TEMP TABLE t (n int PRIMARY KEY, m int UNIQUE); SELECT 't'::regclass::oid");
+    wire.check("CREATE TEMP TABLE kept AS SELECT generate_series(1, 9000) AS n", "SELECT 9000; idle");
+    wire.check(fill, "INSERT 0 9000; idle");
+    wire.check("BEGIN; TRUNCATE t; ROLLBACK", "BEGIN; TRUNCATE TABLE; ROLLBACK; idle");
+    assert_eq!(wire.value("SELECT n FROM t WHERE m = -9000"), "9000");
+    for _ in 0..2 {
+        assert_eq!(wire.value("TRUNCATE t; SELECT count(*) FROM t"), "0");
+        assert_eq!(wire.value("SELECT count(*) FROM t WHERE m = -9000"), "0");
+        wire.check(fill, "INSERT 0 9000; idle");
+    }
+    assert_eq!(wire.value("SELECT 't'::regclass::oid"), oid);
+    // Longer than the nodes wait between two sweeps, which must leave these alone.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert_eq!(wire.value("SELECT count(*) FROM t JOIN kept USING (n) WHERE m < 0"), "9000");
+}

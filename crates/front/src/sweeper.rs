@@ -1,0 +1,54 @@
+//! Deletes the rows that are left over from [`notifications`] and from [`temporary`] tables.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_sql::{notifications, temporary};
+
+use crate::Backend;
+use crate::looks::{look_in_background, next_look};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Several nodes need not sweep the same rows, so each looks this many intervals after the last time, at random.
+const SWEEP_INTERVALS: std::ops::Range<u32> = 2..8;
+
+/// Never returns.
+pub async fn sweep_notifications(backend: Arc<dyn Backend>) {
+    loop {
+        next_sweep().await;
+        while let Some(keys) = look_in_background(&backend, notifications::unswept).await.filter(|it| !it.is_empty()) {
+            let is_last = keys.len() < notifications::SWEPT_ROWS_MAX;
+            if !delete(keys, &backend).await || is_last {
+                break;
+            }
+        }
+    }
+}
+
+/// Never returns.
+pub async fn sweep_rooms(backend: Arc<dyn Backend>) {
+    loop {
+        next_sweep().await;
+        let mut last = None;
+        while let Some(keys) = look_in_background(&backend, move |it| temporary::unswept(last.as_ref(), it)).await {
+            last = keys.last().cloned();
+            if keys.is_empty() || !delete(keys, &backend).await {
+                break;
+            }
+        }
+    }
+}
+
+async fn next_sweep() {
+    for _ in 0..rand::random_range(SWEEP_INTERVALS) {
+        next_look(SWEEP_INTERVAL).await;
+    }
+}
+
+/// False if the site would not.
+async fn delete(keys: Vec<Bytes>, backend: &Arc<dyn Backend>) -> bool {
+    let program = Program::of(Call::new(Statement::plain(""), Input::Sweep(keys)));
+    matches!(backend.run(&program).await, tidemark_core::Outcome::Finished(_))
+}
