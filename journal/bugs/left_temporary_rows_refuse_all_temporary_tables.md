@@ -12,4 +12,4 @@
 
 **Cost.** A large table's rows stay for some seconds longer. Each node looks every 2 to 8 s, with one short read for each room.
 
-**Test.** `tests/defects/limits/left_temporary_rows_refuse_all_temporary_tables.py` fails without the fix.
+**Test.** `tests/defects/limits/left_temporary_rows_refuse_all_temporary_tables.py` fails without the fix. `left_temporary_rows_are_swept.py` beside it counts the rows that a site still holds.
