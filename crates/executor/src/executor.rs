@@ -185,6 +185,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     }
     let mut report = run.program(program, 0, access)?;
     if program.stays_open.is_some() && !program.commit {
+        report.has_notified = notifications::are_pending(access).then_some(());
         crate::claims::make(program, &mut report, access)?;
     }
     if program.commit && matches!(report.end, End::Done) {
@@ -202,6 +203,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))?;
             crate::claims::end(program, access)?;
             if notifications::are_pending(access) {
+                forwarded::admit_notifications(program, &report, access)?;
                 notifications::publish(program.seed, program.process_id, access)?;
             }
             // A block may have turned read-only after it filled a temporary table.

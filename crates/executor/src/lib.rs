@@ -27,6 +27,7 @@ pub use audit::{Auditor, Author, is_large_write};
 pub use columns::Columns;
 pub use copy_reader::{BINARY_SIGNATURE, CopyReader};
 pub use executor::SqlExecutor;
+pub use forwarded::Misplacement;
 pub use guard::{Guard, Notes, Read, culprit};
 pub use panics::{Layer, catch_panic, current_layer};
 pub use program::{

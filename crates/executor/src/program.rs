@@ -23,7 +23,7 @@ use tidemark_sql::{
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
-use crate::{Columns, Identity, Remainder, RequestId, recent};
+use crate::{Columns, Identity, Misplacement, Remainder, RequestId, recent};
 
 /// A program with more calls than this is sent with each statement only once.
 const UNSHARED_CALLS_MAX: usize = 256;
@@ -59,6 +59,10 @@ pub struct Program {
     /// Set, from format 12 on, if it does not commit yet, and is to keep the rows that it claims. Its `seed` names it in those claims.
     #[n(14)]
     pub stays_open: Option<()>,
+    /// Set if it has been sent on from where it began. A run that comes upon another site's rows then ends with a [`Misplacement`],
+    /// which is held to the rule of freshness as any answer is.
+    #[n(25)]
+    pub is_redirected: Option<()>,
     // Number 13 is not to be used again.
     /// The sequences, by [`Demand::key`], whose stocks its draws have filled. Only a snapshot can fail to show those, so this is not sent.
     #[cbor(skip)]
@@ -263,6 +267,12 @@ pub struct Report {
     /// [`Answer::taken`], for the call that failed. Those rows have not been claimed.
     #[cbor(n(9), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
+    /// Set if the call that its [`End::Changed`] names cannot run at this site. That call need not have been answered.
+    #[n(25)]
+    pub misplacement: Option<Box<Misplacement>>,
+    /// [`Self::needs_leader`], for the session of a program that stays open.
+    #[n(26)]
+    pub has_notified: Option<()>,
     /// Whether the run has written its claims, and nothing else.
     #[cbor(skip)]
     pub has_claimed: bool,
@@ -272,6 +282,9 @@ pub struct Report {
     /// Whether any call of the run has written, be it a row or the schema.
     #[cbor(skip)]
     pub has_written: bool,
+    /// Whether any call of the run could have changed or locked rows, whatever came of it.
+    #[cbor(skip)]
+    pub has_tried_to_write: bool,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -415,6 +428,7 @@ impl Program {
             held_locks: Vec::new(),
             locks_kept_at: None,
             stays_open: None,
+            is_redirected: None,
             filled_stocks: BTreeSet::new(),
         }
     }
@@ -622,6 +636,9 @@ impl Report {
             referral: None,
             large_writes: Vec::new(),
             taken: None,
+            misplacement: None,
+            has_notified: None,
+            has_tried_to_write: false,
             has_claimed: false,
             needs_leader: false,
             has_written: false,

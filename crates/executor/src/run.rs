@@ -12,7 +12,7 @@ use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, sq
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, Columns, End, Input, Program, Report, Statement, error_digest, rights};
 use crate::panics::catch_panic;
-use crate::{CopyReader, Remainder, errors};
+use crate::{CopyReader, Misplacement, Remainder, errors};
 
 /// Compiling cannot be interrupted, so it is paid for beforehand: a unit for this many bytes of a call.
 const BYTES_PER_UNIT: usize = 4;
@@ -64,7 +64,7 @@ impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let mut tally = Tally::new(program);
-        let mut written = crate::audit::Written::new(&program.calls);
+        let (mut written, mut has_tried_to_write) = (crate::audit::Written::new(&program.calls), false);
         let grantee = match Error::apart(self.admit(program, access))? {
             Ok(grantee) => grantee,
             Err(error) => return Ok(Report::failed(error)),
@@ -87,6 +87,16 @@ impl Run<'_> {
             let caller = self.caller(program, call, grantee.as_ref(), &mut guesses);
             let result = as_call(call, || self.call(call, index, caller, &mut tally, &mut context, &mut guard));
             written.note(index, &guard);
+            has_tried_to_write |=
+                result.is_ok() && tally.answers.last().is_some_and(|it| it.can_change_rows || it.locks_rows);
+            if let Err(Error::Stop(stop)) = &result
+                && program.is_redirected.is_some()
+                && !(call.seen.is_some() && is_about_ownership(stop, &guard))
+                && let misplacement @ Some(_) = Misplacement::of(stop, written.has_any, &guard)
+            {
+                let end = End::Changed { call: index, reads: guard.into_notes().reads };
+                return Ok(Report { misplacement, ..Report::new(Vec::new(), end) });
+            }
             let has_conflict = has_counter_conflict(call, &result, &mut guard);
             let keeps_guesses = self.is_on_snapshot || !program.commit;
             if result.is_ok()
@@ -118,6 +128,7 @@ impl Run<'_> {
             large_writes: written.large,
             needs_leader,
             has_written: written.has_any,
+            has_tried_to_write,
             ..Report::new(answers, End::Done)
         })
     }
@@ -539,6 +550,7 @@ fn roll_back_after(calls: &[Call], access: &mut dyn Access) {
 /// succeeded before, that is a changed answer like any other: say an UPDATE that matched no row, and now matches a copy.
 ///
 /// Reading a report copy is different. The same call is allowed until the transaction writes, so no retry would help.
+/// Only the session of a forwarded call knows which site it had succeeded for.
 fn is_about_ownership(stop: &Stop, access: &dyn Access) -> bool {
     match *stop {
         _ if is_forwarded(access) => false,

@@ -735,12 +735,12 @@ pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access:
 
 /// This site's counter, if it has been moved, here or in the cluster that a backup came from.
 pub(crate) fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-    Ok(read(sequence, access)?.counter_for(sequence).or(sequence.restored_counter(access.site())))
+    Ok(read(sequence, access)?.counter_for(sequence).or(sequence.restored_counter(access.client_site())))
 }
 
 /// The same as other transactions see it, and draw from it.
 fn others_counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-    Ok(others_stored(sequence, access)?.counter_for(sequence).or(sequence.restored_counter(access.site())))
+    Ok(others_stored(sequence, access)?.counter_for(sequence).or(sequence.restored_counter(access.client_site())))
 }
 
 fn others_stored(sequence: &Sequence, access: &mut dyn Access) -> Result<Stored> {

@@ -33,6 +33,8 @@ pub struct Snapshot {
     exactly: Option<Position>,
     /// The other site whose rows it may write, and at which its statements will run again.
     rehearses_for: Option<SiteId>,
+    /// See [`Run::has_strayed`]. It outlasts a replay.
+    has_strayed: bool,
 }
 
 /// Where a snapshot stands. Unlike what it has read and written, this outlasts a wait.
@@ -90,6 +92,7 @@ impl Snapshot {
             asked_at: request.began,
             exactly: None,
             rehearses_for: None,
+            has_strayed: false,
         }
     }
 
@@ -183,6 +186,7 @@ impl Snapshot {
         let keeps_pin = is_pinned && run.at == at;
         let new_pin = if keeps_pin { None } else { run.pin.take().or_else(|| view.readers.pin(run.at)) };
         self.time_lead = self.time_lead.max(run.time_lead);
+        self.has_strayed |= run.has_strayed;
         let request = self.request.allowing_for(self.time_lead);
         let accepted = view.accept(now, request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
@@ -260,6 +264,16 @@ impl Snapshot {
     /// before the transaction began.
     pub fn may_miss_commit(&self) -> bool {
         self.may_miss_commit
+    }
+
+    /// It goes back to before this only for a copy that has stalled.
+    pub fn previous(&self) -> Position {
+        self.request.previous
+    }
+
+    /// Whether it has rehearsed a read of rows that another site writes than the one for which it rehearses.
+    pub fn has_strayed(&self) -> bool {
+        self.has_strayed
     }
 
     pub fn copies_read(&self) -> &CopiesRead {

@@ -46,6 +46,7 @@ impl<'a> Run<'a> {
         let is_checkable = placement.holding(site, fragment).is_some_and(|it| it.mode != Mode::Report);
         let holding = self.view.context.holding(fragment).filter(|_| is_checkable && self.withheld(fragment).is_none());
         self.usage = Usage::Writes;
+        self.has_strayed |= placement.writers(fragment.owner) != [site];
         holding.ok_or(Stop::NotHeld(fragment))
     }
 

@@ -115,6 +115,8 @@ pub(crate) struct Run<'a> {
     forwarded_from: Option<SiteId>,
     /// For a snapshot: the site whose writes it [rehearses](forwarded).
     pub rehearses_for: Option<SiteId>,
+    /// Whether a rehearsal has read rows that any other site writes, be it this one.
+    pub has_strayed: bool,
     pub usage: Usage,
     pub at: Position,
     pub writes: WriteSet,
@@ -217,6 +219,7 @@ impl<'a> Run<'a> {
             can_write: true,
             forwarded_from: None,
             rehearses_for: None,
+            has_strayed: false,
             usage: Usage::Undecided,
             at,
             writes: WriteSet::default(),

@@ -33,8 +33,8 @@ pub struct Interactive {
     drops: u8,
     /// What its calls keep of the counters that they have shown.
     shown_bytes: usize,
-    /// It has written or used FOR UPDATE.
-    pub has_written: bool,
+    /// Whether rows have been read at its position by a run of their own, so that [`Self::copies_read`] may lack some.
+    pub has_other_reads: bool,
     /// The rows that it has queued for, with FOR UPDATE.
     pub queued_rows: Vec<Bytes>,
     /// How many of those are for calls that have been answered. The rest may change when a call runs again.
@@ -79,7 +79,7 @@ impl Interactive {
             long_from: None,
             drops: 0,
             shown_bytes: 0,
-            has_written: false,
+            has_other_reads: false,
             queued_rows: Vec::new(),
             answered_rows: 0,
             deferred_rows: Vec::new(),
@@ -112,8 +112,7 @@ impl Interactive {
 
     /// Goes on with the snapshot of `other`, on which the same calls have run.
     pub fn take_snapshot_of(&mut self, other: Self) {
-        (self.snapshot, self.has_written) = (other.snapshot, self.has_written || other.has_written);
-        self.has_just_replayed = other.has_just_replayed;
+        (self.snapshot, self.has_just_replayed) = (other.snapshot, other.has_just_replayed);
         if self.must_replay {
             self.snapshot.forget_writes();
         }
@@ -122,11 +121,22 @@ impl Interactive {
     /// See [`Snapshot::note_other_reads`].
     pub fn note_other_reads(&mut self) {
         self.snapshot.note_other_reads();
+        self.has_other_reads = true;
     }
 
     /// See [`Snapshot::may_miss_commit`].
     pub fn may_miss_commit(&self) -> bool {
         self.snapshot.may_miss_commit()
+    }
+
+    /// See [`Snapshot::previous`].
+    pub fn previous(&self) -> Position {
+        self.snapshot.previous()
+    }
+
+    /// See [`Snapshot::has_strayed`].
+    pub fn has_strayed(&self) -> bool {
+        self.snapshot.has_strayed()
     }
 
     pub fn copies_read(&self) -> &CopiesRead {
@@ -237,9 +247,8 @@ impl Interactive {
             let step = self.run_once(calls, hint, Run { is_on_snapshot: true, ..run }, attempt);
             self.must_replay = !is_fixed && !matches!(step, Step::Done(_));
             return match step {
-                Step::Done(report) => {
-                    let locks_rows = report.answers.iter().any(|answer| answer.locks_rows);
-                    self.has_written |= locks_rows || report.needs_leader || self.snapshot.has_writes();
+                Step::Done(mut report) => {
+                    report.has_written = self.snapshot.has_writes();
                     Progress::Done((report, Receipt::of_read(&self.snapshot.answer(attempt.view))))
                 }
                 Step::Replay if (attempt.budget.interrupted)() => Progress::Refused(Refusal::TimedOut),

@@ -266,9 +266,10 @@ impl Transaction {
                         _ => true,
                     }
                 };
-                // SET CONSTRAINTS runs the checks of earlier writes.
+                // A query that fails for its rows undoes the earlier writes, and SET CONSTRAINTS runs their checks.
+                let is_about_rows = !["0A", "25", "42", "55"].iter().any(|it| error.code.as_str().starts_with(it));
                 writes.next().is_some()
-                    || self.has_written() && error.code.as_str().starts_with("23")
+                    || (self.has_written || self.has_been_fruitless) && is_about_rows
                     || self.possible_writes().any(|statement| statement.looks_like_write())
                     || failed.is_some_and(can_write)
             }
@@ -291,7 +292,9 @@ impl Transaction {
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, can_write)));
         let older_prefix = if let Some(Remedy::OlderPrefix(calls)) = &self.remedy { Some(calls) } else { None };
         let calls = Calls { program: &self.program, answered: self.answered, older_prefix };
-        interactive.run(&calls, &self.demands, run, pool, attempt)
+        let (report, receipt) = done!(interactive.run(&calls, &self.demands, run, pool, attempt));
+        self.note_effects(&report);
+        Progress::Done((report, receipt))
     }
 }
 

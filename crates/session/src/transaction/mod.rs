@@ -33,6 +33,7 @@
 mod conclusion;
 mod draft;
 mod drawing;
+mod effects;
 mod interactive;
 mod local;
 mod lookups;
@@ -89,8 +90,12 @@ pub struct Transaction {
     request_id: Option<String>,
     /// The position of the latest run after which the leader was asked if the id is used.
     request_id_checked_for: Option<Position>,
-    /// Whether a statement that can write has run on this node, whatever came of it.
+    /// Whether a statement that can write has run, whatever came of it. This and the next two are its [`effects`].
     has_tried_to_write: bool,
+    /// Whether its calls have written, notified, claimed or used FOR UPDATE, so that only a leader can commit it.
+    has_written: bool,
+    /// Whether one of them has been a [fruitless write](Self::is_fruitless_write) on its own site's snapshot.
+    has_been_fruitless: bool,
     /// Whether it ends as the transaction that used the id did not: in ROLLBACK, or in a statement that that one did not have.
     pub ends_unlike_first: bool,
     /// Whether an id was waiting for a later call when one was added.
@@ -210,6 +215,8 @@ impl Transaction {
             request_id: None,
             request_id_checked_for: None,
             has_tried_to_write: false,
+            has_written: false,
+            has_been_fruitless: false,
             ends_unlike_first: false,
             awaits_request_id: false,
             calls_before_block: 0,
@@ -320,6 +327,12 @@ impl Transaction {
         }
         if self.has_answered() {
             self.route = self.route.going_on();
+        } else if self.interactive.is_some() {
+            // A spare's snapshot was made before any of this was known.
+            self.restart_from(newest_seen);
+        }
+        if ending == Ending::Commit && self.needs_confirming() {
+            self.interactive.iter_mut().filter(|it| it.has_other_reads).for_each(|it| it.require_replay());
         }
         State::start(self, ending, is_block)
     }
@@ -444,11 +457,6 @@ impl Transaction {
         self.unanswered().iter().filter(|call| !call.read_only).map(|call| &call.statement)
     }
 
-    /// Whether its calls on the snapshot have written or used FOR UPDATE, so that only the leader can commit it.
-    pub fn has_written(&self) -> bool {
-        self.interactive.as_ref().is_some_and(|interactive| interactive.has_written)
-    }
-
     /// The other sites' and groups' rows that it has read on a snapshot.
     fn copies_relied_on(&self) -> impl Iterator<Item = Fragment> {
         let latest = self.interactive.iter().flat_map(|it| it.copies_read().iter());
@@ -492,7 +500,6 @@ impl Transaction {
             (call.guesses, call.shown) = (answer.guesses.take(), answer.shown.take());
             call.rows_seen = answer.cut.as_ref().map(|cut| cut.tally.rows);
             call.taken.clone_from(&answer.taken);
-            interactive.has_written |= call.taken.is_some();
             if let Some(seen) = answer.counters_seen.take() {
                 call.supply.get_or_insert_default().counters_seen = Some(seen);
             }

@@ -65,6 +65,8 @@ impl Transaction {
             program,
             request_id,
             has_tried_to_write,
+            has_written,
+            has_been_fruitless,
             ends_unlike_first,
             awaits_request_id,
             calls_before_block,
@@ -118,6 +120,7 @@ impl Transaction {
         // Nobody will know what the calls that are lost would have written.
         spare.has_tried_to_write =
             *has_tried_to_write || self.unanswered().iter().any(|call| !call.read_only && !call.is_lookup);
+        (spare.has_written, spare.has_been_fruitless) = (*has_written, *has_been_fruitless);
         (spare.ends_unlike_first, spare.awaits_request_id) = (*ends_unlike_first, *awaits_request_id);
         (spare.is_repeating, spare.has_gone_back) = (*is_repeating, *has_gone_back);
         (spare.answered, spare.calls_before_block) = (*answered, *calls_before_block.min(answered));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidemark_base::{Access, Fragment, Mode, OwnerId, Position, SiteId, Stop, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, Snapshot, Step};
-use tidemark_executor::{Answer, End, Report, RequestId, rights_of};
+use tidemark_executor::{End, Report, RequestId, rights_of};
 use tidemark_sql::Error;
 use tidemark_sql::setting::{WRITE_OWNERS, changed};
 
@@ -24,12 +24,16 @@ use crate::job::{Attempt, INLINE_BYTES_MAX, Progress, done};
 const COPY_WAIT_MAX: Duration = Duration::from_millis(200);
 /// How many other sites one run of the calls may try.
 const VISITS_MAX: usize = 3;
+/// The same while each site only names another for its first write, as when the rows that choose the owner keep changing.
+const RETURNS_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Route {
     pub(super) away: Option<Away>,
     /// The sites that have been tried for the unanswered calls.
     visited: Vec<SiteId>,
+    /// Whether one of those runs has needed more than another site for its first write. No site is then worth a second try.
+    is_split: bool,
     has_scouted: bool,
     /// What its connection and its node knew when it began. There is none if the site forwards nothing.
     pub memory: Option<Box<Memory>>,
@@ -62,6 +66,11 @@ impl Away {
 impl Route {
     pub fn site(&self) -> Option<SiteId> {
         self.away.map(|away| away.site)
+    }
+
+    /// Whether it is away, or its unanswered calls have been.
+    pub(super) fn has_left(&self) -> bool {
+        self.away.is_some() || !self.visited.is_empty()
     }
 
     /// For the next calls of a transaction that has had answers, or for a copy of it.
@@ -126,13 +135,15 @@ impl Transaction {
     /// As [`Self::follow`], for a run on this node. An ORM fetches a row before it saves it, so a block that may yet write goes after
     /// rows that are not held here.
     fn follow_from_here(&mut self, stop: &Stop, attempt: &Attempt) -> bool {
-        let Stop::NotHeld(rows) = *stop else { return self.follow(stop) };
+        let Stop::NotHeld(rows) = *stop else { return self.follow(stop, false) };
         let is_lacking = self.interactive.is_some() && self.holding_mode(rows).is_none();
-        is_lacking && self.may_go_on_to_write(attempt) && self.follow(stop)
+        is_lacking && self.may_go_on_to_write(attempt) && self.follow(stop, false)
     }
 
     /// A run, here or where it is away, has come to this `stop`. Returns whether there is another site to try, and sets out for it.
-    pub(super) fn follow(&mut self, stop: &Stop) -> bool {
+    ///
+    /// `is_first_write` is that of a leader's [`Misplacement`](tidemark_executor::Misplacement).
+    pub(super) fn follow(&mut self, stop: &Stop, is_first_write: bool) -> bool {
         let (away, here) = (self.route.away, self.location.site);
         let (fragment, only_to_read) = match *stop {
             Stop::NotOwned(fragment) => (fragment, None),
@@ -145,9 +156,13 @@ impl Transaction {
             return false;
         }
         let is_ours = fragment.is_users() && self.location.plan.placement.writers(fragment.owner).contains(&here);
-        let visited = &mut self.route.visited;
+        let Route { visited, is_split, .. } = &mut self.route;
+        *is_split |= !is_first_write && !visited.is_empty();
         let next = self.location.plan.destination(here, fragment);
-        let next = next.filter(|site| !visited.contains(site) && visited.len() < VISITS_MAX);
+        let next = next.filter(|site| match is_first_write && !*is_split {
+            true => visited.len() < RETURNS_MAX,
+            false => !visited.contains(site) && visited.len() < VISITS_MAX,
+        });
         if next.is_none() && !(is_ours && away.is_some()) {
             return false;
         }
@@ -160,13 +175,21 @@ impl Transaction {
         true
     }
 
+    /// Whether the `call` that has come to this `stop` at the owner had been answered without those rows. Its answer has changed then.
+    pub(super) fn has_changed_course(&self, call: usize, stop: &Stop) -> bool {
+        let (Stop::NotOwned(rows) | Stop::NotHeld(rows)) = *stop else { return false };
+        // Before it was bound, its calls had been answered for its own site. The owner's own rows can only have changed hands.
+        let is_elsewhere = |away: Away| away.is_bound && rows.is_users() && away.owner != Some(rows.owner);
+        call < self.answered && self.route.away.is_some_and(is_elsewhere)
+    }
+
     /// A leader has run its calls at `position`, and it stays open.
-    pub(super) fn note_run_away(&mut self, position: Position, answers: &[Answer]) {
+    pub(super) fn note_run_away(&mut self, position: Position, report: &Report) {
         if let Some(away) = &mut self.route.away {
             away.has_seen_present = true;
-            away.only_to_read.take_if(|_| answers.iter().any(|it| it.rows_written > Some(0)));
+            away.only_to_read.take_if(|_| report.answers.iter().any(|it| it.rows_written > Some(0)));
         }
-        self.has_tried_to_write |= answers.iter().any(|it| it.rows_written.is_some());
+        self.note_effects_at_leader(report);
         self.request_id_checked_for = Some(position);
         self.stay_after(Some(position));
         self.restart_from(position);
@@ -174,7 +197,8 @@ impl Transaction {
 
     /// Whether its COMMIT has gone away only to have its reads checked, and so has no outcome to be in doubt about.
     pub(super) fn is_away_to_read(&self) -> bool {
-        let is_idle = !self.has_tried_to_write && self.unanswered().is_empty() && self.request_id.is_none();
+        let has_effects = self.has_tried_to_write || self.has_written || self.request_id.is_some();
+        let is_idle = !has_effects && self.unanswered().is_empty();
         is_idle && self.route.away.is_some_and(Away::is_guess)
     }
 
@@ -211,8 +235,8 @@ impl Transaction {
     /// Whether the owner must give the answers, in place of those of this rehearsal.
     fn needs_owner(&mut self, report: &Report, is_fruitless_write: bool) -> bool {
         let Some(mut away) = self.route.away else { return false };
-        let is_only_its = |it: Fragment| self.location.plan.placement.writers(it.owner) == [away.site];
-        let is_fresh = away.has_seen_present && self.copies_relied_on().all(is_only_its);
+        // A run at the owner confirms all of its own rows, but of other sites' only those that it reads.
+        let is_fresh = away.has_seen_present && self.interactive.as_ref().is_some_and(|it| !it.has_strayed());
         let is_trusted = match &report.end {
             End::Done => is_fresh || !is_fruitless_write,
             End::Failed(error) => is_fresh && error.code.as_str().starts_with("23"),
@@ -247,7 +271,7 @@ impl Transaction {
                 tried.extend(self.location.plan.destination(self.location.site, copy).filter(|_| is_own_write));
             }
             let guessed = self.route.away.take();
-            if is_own_write || !self.follow(&stop) {
+            if is_own_write || !self.follow(&stop, false) {
                 (self.route.visited, self.route.away) = (tried, guessed.filter(|_| !is_own_write));
             }
         }
@@ -306,11 +330,12 @@ impl Transaction {
             let Some(site) = self.location.plan.destination(self.location.site, fragment) else { continue };
             missed.extend(memory.own.get(&site).filter(|&&own| own > receipt.position).map(|&own| (own, fragment)));
             let is_for_bookings = self.interactive.is_some() && self.holding_mode(fragment) != Some(Mode::Report);
-            of_node =
-                of_node.max(memory.of_node.get(&site).copied().filter(|_| !is_for_bookings && !self.has_answered()));
+            of_node = of_node.max(memory.of_node.get(&site).copied().filter(|_| !is_for_bookings));
         }
         let wanted = missed.iter().map(|&(own, _)| own).max().max(of_node);
-        if let Some(position) = wanted.filter(|&it| it > receipt.position.max(self.demands.read.previous)) {
+        // A snapshot goes by what its connection had seen when it was made.
+        let previous = self.interactive.as_ref().map_or(self.demands.read.previous, |it| it.previous());
+        if let Some(position) = wanted.filter(|&it| it > receipt.position.max(previous)) {
             self.restart_from(position);
             return Progress::Done(true);
         }

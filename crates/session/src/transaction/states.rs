@@ -203,6 +203,7 @@ impl Running {
                     return State::refused(refusal);
                 }
                 self.0.is_fruitless_write = is_fruitless_write;
+                self.0.transaction.has_been_fruitless |= is_fruitless_write;
                 self.0.check_request_id(FinishedRun { report, receipt }, rights)
             }
             LocalResult::NeedsLeader => self.0.send_to_leader(),
@@ -419,6 +420,7 @@ impl Refreshing {
             Some(Refreshed { interactive, report, receipt }) => {
                 let own = execution.transaction.interactive.as_mut().expect("it has run on a snapshot");
                 own.take_snapshot_of(interactive);
+                execution.transaction.note_effects(&report);
                 let rights = execution.rights;
                 execution.check_request_id(FinishedRun { report, receipt }, rights)
             }
@@ -470,7 +472,7 @@ impl AtLeader {
             Outcome::Unknown => unknown(execution),
             Outcome::Refused(Refusal::TimedOut) if submission.was_cancelled => State::failed(errors::cancelled()),
             Outcome::Refused(Refusal::TimedOut) if !has_timeout => State::failed(errors::write_timed_out()),
-            Outcome::Refused(refusal) => execution.redirect(refusal),
+            Outcome::Refused(refusal) => execution.redirect(refusal, false),
         }
     }
 }
@@ -495,7 +497,8 @@ impl Execution {
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
         let confirmed = self.transaction.confirmed_by_window();
-        let Transaction { program, interactive, location, demands, early_answers, .. } = &mut *self.transaction;
+        let Transaction { program, interactive, location, demands, early_answers, route, .. } = &mut *self.transaction;
+        program.is_redirected = route.has_left().then_some(());
         let request_id = request_id.map(|it| it.after(early_answers.clone()));
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
         program.stays_open = (self.ending == Ending::StayOpen).then_some(());
@@ -515,7 +518,7 @@ impl Execution {
             has_claims: (program.stays_open.is_some() || program.has_claims_from(0)).then_some(()),
             ..Request::default()
         };
-        program.stays_open = None;
+        (program.stays_open, program.is_redirected) = (None, None);
         if request.program.len() > PROGRAM_BYTES_MAX {
             return State::failed(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
         }
@@ -715,7 +718,7 @@ impl Execution {
                     answers.drain(..transaction.answered);
                     // It has set no sequence, so it must not set any again if it ends otherwise.
                     answers.iter_mut().flat_map(|it| &mut it.last_values).for_each(|it| it.set = Default::default());
-                    (transaction.is_repeating, transaction.interactive) = (true, None);
+                    (transaction.is_repeating, transaction.interactive, transaction.has_written) = (true, None, false);
                     None
                 } else {
                     // Only a block is promised `55T05` before it has shown all its calls.

@@ -214,7 +214,8 @@ impl Reference {
 
     fn not_held(&self, table: &Table, owner: OwnerId, access: &dyn Access) -> SqlError {
         let placement = access.placement();
-        let (name, site, owner) = (&table.name, placement.site_name(access.site()), placement.owner_name(owner));
+        let (name, site, owner) =
+            (&table.name, placement.site_name(access.writing_site()), placement.owner_name(owner));
         let section = if table.home.is_some() { "home_copies" } else { "copies" };
         let message = format!(
             "foreign key \"{}\" cannot be checked at {site}, which holds no copy of {owner}'s rows of {name} that a write may use",

@@ -52,7 +52,8 @@ impl<'run> Machine<'run> {
                 return Ok(());
             }
             let (fragment, site) = (Fragment::of(&key), self.access.writing_site());
-            let is_allowed = self.access.client_site() == site || self.access.destination(fragment).is_some();
+            // Each member of a group keeps its own claims, so all the workers of one site must claim a row at the same member.
+            let is_allowed = self.access.client_site() == site || self.access.destination(fragment) == Some(site);
             if !is_allowed || !self.access.placement().writers(fragment.owner).contains(&site) {
                 return Err(Stop::NotOwned(fragment).into());
             }

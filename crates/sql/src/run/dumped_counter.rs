@@ -15,7 +15,7 @@ use crate::scope;
 impl Machine<'_> {
     /// This site's `own` counter, unless another site may have drawn a later value.
     pub fn dumped_counter(&mut self, sequence: &Sequence, own: Counter) -> Result<Counter> {
-        let (tables, here) = (Catalog::new(self.access).tables()?, self.access.site());
+        let (tables, here) = (Catalog::new(self.access).tables()?, self.access.client_site());
         let mut columns = Vec::new();
         for table in &tables {
             for (at, column) in table.visible_columns() {

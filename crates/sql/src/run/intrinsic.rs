@@ -145,14 +145,14 @@ impl<'run> Machine<'run> {
     }
 
     pub fn counter_in_row(&mut self, sequence: &Sequence) -> Result<Counter> {
-        let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
+        let next = sequence.undrawn(self.access.client_site(), None).first().map(|block| block.first);
         let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
         Ok(self.shown_counter(sequence)?.unwrap_or(unmoved))
     }
 
     /// The rows of `tidemark.sequence_blocks`: the values that this site may yet draw, and those that no site has yet.
     pub fn sequence_blocks(&mut self, offer: Offer<'_, 'run>) -> Result {
-        let site = self.access.site();
+        let site = self.access.client_site();
         for sequence in Catalog::new(self.access).sequences()? {
             if !self.may_list_counter(&sequence) {
                 continue;

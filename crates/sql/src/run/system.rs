@@ -63,7 +63,7 @@ impl<'run> Machine<'run> {
             it.0.caller.search_path != search_path || it.0.caller.bars_temporary_tables != bars_temporary_tables
         });
         let (inspector, held) = &mut **inspector.get_or_insert_with(|| {
-            let site = access.placement().site_name(access.site()).into();
+            let site = access.placement().site_name(access.client_site()).into();
             let (session, founder) = (context.session.clone(), (*founder).into());
             let caller = Caller {
                 session,

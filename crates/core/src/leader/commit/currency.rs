@@ -102,7 +102,9 @@ impl Currency {
         for (fragment, summary, keys) in own_reads.chain(blocks_reads) {
             let (table, mode) = (fragment.table, context.holding(fragment).map_or(Mode::Own, |holding| holding.mode));
             let is_waived = mode == Mode::Report || context.plan.waives(table.layout);
-            if table.layout < LayoutId::PRIVATE || mode == Mode::Own || is_waived && !wants_present {
+            // Only a block can have read a report copy, and it must see what any write does.
+            let is_skipped = is_waived && mode != Mode::Report && !wants_present;
+            if table.layout < LayoutId::PRIVATE || mode == Mode::Own || is_skipped {
                 continue;
             }
             if !wants_present && is_confirmed(it, fragment, summary) {

@@ -1,8 +1,9 @@
 //! Has the leader say how recent a run on this node must be, where the node's own clock cannot.
 //!
-//! A statement that can write and has failed or changed nothing must see all that any site has acknowledged. So must a read that allows
-//! no lag. The leader is asked for a position that is recent enough for what was read, and the transaction runs again, and stays, at
-//! or after that. A block that allows no lag has every writer asked before its first answer, since its snapshot cannot move afterwards.
+//! A statement that can write and has failed or changed nothing must see all that any site has acknowledged. So must the reads that
+//! follow it, until a write is sure to have them replayed, and a read that allows no lag. The leader is asked for a position that is
+//! recent enough for what was read, and the transaction runs again, and stays, at or after that.
+//! A block that allows no lag has every writer asked before its first answer, since its snapshot cannot move afterwards.
 
 use tidemark_core::{CopiesRead, Freshness, LockerId, Outcome, Refusal, Reliance, Request};
 use tidemark_executor::Program;
@@ -47,7 +48,10 @@ impl Transaction {
         let may_read_more =
             allows_no_lag && self.unconfirmed.is_none() && (ending == Ending::StayOpen || self.has_answered());
         let wants_present = may_read_more || allows_no_lag && !self.has_answered();
-        if !is_fruitless_write && !wants_present {
+        // A wait would cost it its lease or its window, which only a block that will write has any use for.
+        let will_write = ending == Ending::StayOpen && (is_at_grant || self.pass.is_some() || self.habit.is_some());
+        let follows_fruitless_write = self.needs_confirming() && !will_write;
+        if !is_fruitless_write && !follows_fruitless_write && !wants_present {
             return None;
         }
         let mut reads = self.confirmed_reads.clone();

@@ -23,9 +23,9 @@ pub struct AskingOwners {
 
 impl Execution {
     /// Takes the refusal of a run at its own site's leader, or at the site to which it was sent.
-    pub(super) fn redirect(mut self, refusal: Refusal) -> State {
+    pub(super) fn redirect(mut self, refusal: Refusal, is_first_write: bool) -> State {
         let site = self.transaction.route.site();
-        if matches!(&refusal, Refusal::Stopped(stop) if self.transaction.follow(stop)) {
+        if matches!(&refusal, Refusal::Stopped(stop) if self.transaction.follow(stop, is_first_write)) {
             return State::Running(Running(Self { was_sent: false, ..self }));
         }
         let away = self.transaction.route.away;
@@ -57,6 +57,16 @@ impl Execution {
 
     /// Takes the report of such a run.
     pub(super) fn conclude_sent(mut self, mut run: FinishedRun) -> State {
+        if let Some(misplacement) = run.report.misplacement.take()
+            && let End::Changed { call, .. } = run.report.end
+            && !self.transaction.has_changed_course(call, &misplacement.stop)
+        {
+            // The snapshot that has sent it there would do so again.
+            if misplacement.is_first_write && self.transaction.interactive.is_some() {
+                self.transaction.restart_from(run.receipt.position);
+            }
+            return self.redirect(Refusal::Stopped(misplacement.stop), misplacement.is_first_write);
+        }
         if let Some(standing) = run.report.referral.take() {
             return self.withdraw(*standing, None);
         }
@@ -68,7 +78,7 @@ impl Execution {
             run.receipt.note_ran_at(site);
             match &run.report.end {
                 End::Done | End::Failed(_) if self.ending == Ending::StayOpen => {
-                    self.transaction.note_run_away(run.receipt.position, &run.report.answers)
+                    self.transaction.note_run_away(run.receipt.position, &run.report)
                 }
                 End::NeedsValues(lacks) if lacks.iter().any(|(_, it)| is_kept_elsewhere(it, site)) => {
                     return self.kept_from(site);
@@ -80,7 +90,7 @@ impl Execution {
         // It has gone there for its claims, and goes on with a snapshot that has the rows as it was given them.
         if self.ending == Ending::StayOpen {
             if matches!(run.report.end, End::Done | End::Failed(_)) {
-                self.transaction.note_run_away(run.receipt.position, &run.report.answers);
+                self.transaction.note_run_away(run.receipt.position, &run.report);
                 self.transaction.has_tried_to_write = true;
             }
             return self.conclude(run);

@@ -1,0 +1,31 @@
+//! What a transaction's calls have done that would outlast it. Every report of a run that it goes on from is noted here, wherever it ran.
+//!
+//! That decides how its answers are checked. Once it has written, its COMMIT replays them all at a leader. Until then nothing will, so
+//! a transaction that has tried to write has what it reads [confirmed](super::Confirming).
+
+use tidemark_executor::{Answer, Report};
+
+use super::Transaction;
+
+impl Transaction {
+    pub fn has_written(&self) -> bool {
+        self.has_written
+    }
+
+    /// For a run on its snapshot.
+    pub(super) fn note_effects(&mut self, report: &Report) {
+        self.has_written |= report.has_written || report.needs_leader || report.answers.iter().any(|it| it.locks_rows);
+    }
+
+    /// For a run at a leader, after which it stays open. That tells of an answer only what is sent.
+    pub(super) fn note_effects_at_leader(&mut self, report: &Report) {
+        let has_written = |answer: &Answer| answer.rows_written > Some(0) || answer.taken.is_some();
+        self.has_written |= report.has_notified.is_some() || report.answers.iter().any(has_written);
+        self.has_tried_to_write |= report.answers.iter().any(|answer| answer.rows_written.is_some());
+    }
+
+    /// Whether it can write, and yet may end without a replay.
+    pub(super) fn needs_confirming(&self) -> bool {
+        self.has_been_fruitless && !self.has_written && self.route.site().is_none()
+    }
+}
