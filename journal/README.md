@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Freshness as a third rule](freshness-as-a-rule.md)
 - [Selling on while a port is lost](carrying.md)
 - [A write runs at its owner](forwarded-writes.md), also [under a lock](locks-from-another-port.md)
+- [Answers that no COMMIT replays](answers-without-a-replay.md)
 - [One request id, two owners](one-id-two-owners.md)
 
 **A node**

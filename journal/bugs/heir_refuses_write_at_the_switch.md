@@ -1,10 +1,15 @@
-# At the switch, an heir refuses a write of its port's rows for good (open)
+# The heir refused a write for good at the switch
 
-**How it shows.** A's clients forward writes to C, which is being retired with A as its heir. For a moment they get `42501`, where [the manual](../../docs/forwarding.md#failures) says `55T02`. The hint tells them to connect to A, where they are.
-Nothing is written, the request id stays as it was, and a repeat is answered rightly. But few clients repeat after `42501`. Clients of the third port never got it.
+**Found by** a test of forwarded writes beside a handover.
 
-**Cause, by reading.** A's placement already names it as the writer, so the transaction is not forwarded, but its run may not write those rows yet. `errors::not_owned` takes that for a missing line in `[accepts_writes]`.
+**How it showed.** For a moment, the heir's own clients got `42501` for the retiring port's rows.
 
-**Why it is open.** It was found after the last change to the release. `not_owned` should give `55T02` if the site is itself the writer of that port's rows.
+**Cause.** The placement names the heir as their writer before it may write them, and that was taken for a missing line in `[accepts_writes]`.
 
-**Test.** `heir_refuses_write_at_the_switch`, which is expected to fail. `two_owners_handover` found it.
+**Fix.** A site that is named as a writer, and yet is stopped, answers `55T02`.
+
+**Siblings.** A site that is joining a group is told the same.
+
+**Cost.** None.
+
+**Test.** The script of this name.

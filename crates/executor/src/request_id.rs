@@ -10,6 +10,8 @@
 //! The schema may have changed by the time of a repeat, which may then have other values, or not compile at all. So the row also
 //! has fingerprints that depend less on types, and the [`Signature`]s by which a session can read a repeat as it read the first.
 
+mod settings;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,13 +20,13 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::Encodable;
 use tidemark_base::{
-    Access, Doubt, Fate, Fragment, OwnerId, Position, Provenance, RequestRecord, Stop, Trace, adapter, encoding,
+    Access, Doubt, Fate, Format, Fragment, OwnerId, Position, Provenance, RequestRecord, Stop, Trace, adapter, encoding,
 };
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
-use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, WRITE_TIME, inherited};
 use tidemark_value::{Type, Value};
 
+use self::settings::counted_settings;
 use crate::executor::ANSWER_BYTES_MAX;
 use crate::program::Destinations;
 use crate::program::{Digest, digest, encode};
@@ -79,6 +81,9 @@ pub struct RequestId {
     copies_read: Option<Vec<Fragment>>,
     #[n(19)]
     pub(crate) referring: Option<Referring>,
+    /// Set if its calls have [hints](settings): what it would be without those.
+    #[n(25)]
+    unhinted: Option<Box<Self>>,
 }
 
 /// The calls that a block has sent under savepoints, but that are not in its program: each timed out, was cancelled or refused, or came
@@ -308,6 +313,7 @@ impl RequestId {
         let is_from_client = |at: usize| is_own(at) || matches!(calls[at].input, Input::Parameters(_));
         let has_left_out = (0..calls.len()).any(|at| is_from_client(at) && !is_own(at));
         let with_lookups = has_left_out.then(|| WithDropped::new(calls, in_force, dropped, is_from_client));
+        let unhinted = settings::unhinted(calls, in_force, before_block, dropped);
         let calls = Vec::from_iter(counted().map(|(call, _)| call));
         Self {
             name,
@@ -329,6 +335,7 @@ impl RequestId {
             with_dropped,
             rollbacks_with_pings: rollbacks_with_pings.filter(|&it| Some(it) != rollbacks),
             with_lookups,
+            unhinted,
         }
     }
 
@@ -447,7 +454,9 @@ impl RequestId {
         for key in self.keys(identity, access.placement().owner_of(access.site())) {
             for (home, used) in access.uses_elsewhere(&key, self.copies_read.as_deref().unwrap_or_default())? {
                 let is_other = match used.record.is_empty() {
-                    true => self.is_unlike(&used.outline, commits),
+                    true => {
+                        [self].into_iter().chain(&self.without_hints()).all(|it| it.is_unlike(&used.outline, commits))
+                    }
                     false => matches!(self.compare(&used, commits).end, End::RequestIdTaken(_)),
                 };
                 if !is_other {
@@ -519,6 +528,9 @@ impl RequestId {
         let begins_alike = fits_answers || sent().any(|((own, first), _)| own.is_prefix_of(first));
         let may_go_on = !commits && !self.is_whole;
         let is_repeat = is_identical || may_go_on && begins_alike;
+        if !is_repeat && let Some(unhinted) = self.without_hints() {
+            return unhinted.compare(row, commits);
+        }
         let answers =
             (is_repeat && fits_answers && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let mut answers: Vec<Answer> = answers.unwrap_or_default();
@@ -551,6 +563,9 @@ impl RequestId {
 
     /// The row that uses the id up.
     pub(crate) fn record(&self, identity: Option<&Identity>, answers: &[Answer], access: &dyn Access) -> RequestRecord {
+        if let Some(unhinted) = self.without_hints().filter(|_| access.format() >= Format::THIRTEEN) {
+            return unhinted.record(identity, answers, access);
+        }
         let key = self.keys(identity, access.placement().owner_of(access.site())).next().expect("an id has a key");
         let read = self.read.as_deref();
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
@@ -712,7 +727,7 @@ fn rollbacks_of(in_force: impl Iterator<Item = bool>) -> Option<Digest> {
 }
 
 fn digest_with(call: &Call, input: &impl Encodable) -> Digest {
-    match meaningful_settings(call) {
+    match counted_settings(call) {
         settings if settings.is_empty() => digest(&(&call.statement.text, input)),
         settings => digest(&(&call.statement.text, input, settings)),
     }
@@ -720,19 +735,6 @@ fn digest_with(call: &Call, input: &impl Encodable) -> Digest {
 
 fn short_hash(text: &str) -> u32 {
     u32::from_be_bytes(*digest(&text).first_chunk().expect("a digest has 16 bytes"))
-}
-
-/// `search_path`, and the settings with a dot in their names. Timeouts and the like may differ between attempts. RESET leaves a
-/// custom setting empty, where a new connection has none. What a session inherits can change between attempts without its client's doing.
-/// A position is kept for only seconds, so a repeat must be free to read at another. The time of `tidemark each` is in its id.
-fn meaningful_settings(call: &Call) -> Vec<&(String, String)> {
-    let may_differ = |name: &str| [AT, KNOWN_DUMP_EDITION, WRITE_TIME].contains(&name) || inherited(name).is_some();
-    let is_meaningful = |(name, value): &&(String, String)| {
-        name == "search_path" || name.contains('.') && !value.is_empty() && !may_differ(name)
-    };
-    let mut settings = Vec::from_iter(call.settings.iter().flat_map(|settings| settings.iter()).filter(is_meaningful));
-    settings.sort_unstable();
-    settings
 }
 
 #[cfg(test)]

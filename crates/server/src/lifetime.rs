@@ -11,7 +11,7 @@ use tidemark_core::{Input, Role};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info, warn};
 
 use crate::disk::Disk;
@@ -21,6 +21,9 @@ use crate::peer::Injector;
 use crate::tls::Certificates;
 
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
+/// Other sites send their writes here until they hear of the next leader, and the last of those take a link to come.
+const HOSTING_QUIET_TIME: Duration = Duration::from_millis(500);
+const HOSTING_TIME_MAX: Duration = Duration::from_secs(3);
 const STOP_TIME_MAX: Duration = Duration::from_secs(12);
 
 pub struct Lifetime {
@@ -80,6 +83,7 @@ impl Lifetime {
             }
         };
         let _ = timeout(HAND_OVER_TIME_MAX, handed_over).await;
+        let _ = timeout(HOSTING_TIME_MAX, finish_hosting(&self.mailbox)).await;
         self.mailbox.post(Event::Input(Input::Stop));
         let stopped = async {
             while !self.mailbox.status().await.0.has_stopped {
@@ -91,6 +95,21 @@ impl Lifetime {
             warn!(%error, "cannot flush the store; the next start will replay the log");
         }
         Ok(())
+    }
+}
+
+/// Waits until other sites have the answers to the writes that they have forwarded to this node. No other node can give those.
+async fn finish_hosting(mailbox: &Mailbox) {
+    let (mut busy_at, mut answered) = (Instant::now(), 0);
+    loop {
+        let status = mailbox.status().await.0.forwarding;
+        let answered_before = std::mem::replace(&mut answered, status.hosted.values().sum::<u64>());
+        if status.hosted_open > 0 || answered > answered_before {
+            busy_at = Instant::now();
+        } else if answered == 0 || busy_at.elapsed() >= HOSTING_QUIET_TIME {
+            return;
+        }
+        sleep(Duration::from_millis(10)).await;
     }
 }
 

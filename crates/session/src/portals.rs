@@ -233,6 +233,11 @@ impl Portals {
         self.bound
     }
 
+    /// The number of the oldest that has a name.
+    pub fn oldest_named(&self) -> Option<u64> {
+        self.by_name.named.values().map(|portal| portal.number).min()
+    }
+
     /// Closes all but the first `count` that were ever bound.
     pub fn close_after(&mut self, count: u64) {
         self.by_name.retain(|portal| portal.number < count);

@@ -8,11 +8,10 @@ use std::time::Duration;
 use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    ASSIGNED_SCOPE, AT, AWAIT_STANDBY, BUSY_COLUMNS, COUNTERS, DIRECT_CONNECTION, HOLD_WRITES, INHERITED,
-    KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT, LOOKUPS_MAY_LAPSE, PREFER_LEADER, RESTORING,
-    ROW_SECURITY, SCOPE, TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES,
-    WRITE_OWNERS, WRITE_TIME, ZONE_UNLIKE_UTC, changed, check_free, inherited, known, logged_duration, parse_duration,
-    show_duration,
+    ASSIGNED_SCOPE, AWAIT_STANDBY, BUSY_COLUMNS, COUNTERS, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, Kind, Known,
+    LOG_MIN_DURATION, LOG_STATEMENT, LOOKUPS_MAY_LAPSE, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE,
+    TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS, Travels, USE_UNACCEPTED_ROWS, ZONE_UNLIKE_UTC, changed,
+    check_free, inherited, known, logged_duration, parse_duration, show_duration, travels,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -226,13 +225,9 @@ impl Settings {
             LOG_MIN_DURATION => self.logged_duration = logged_duration(value),
             _ => {}
         }
-        if !name.starts_with("tidemark.")
-            || [AT, BUSY_COLUMNS, COUNTERS, KNOWN_DUMP_EDITION, WRITE_TIME].contains(&name)
-            || inherited(name).is_some() && name != AWAIT_STANDBY
-            || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
-                .contains(&name)
-        {
-            self.note_change(name);
+        match travels(name) {
+            Travels::Nowhere | Travels::InRequest => {}
+            Travels::WithCalls | Travels::AsHint | Travels::AsMeaning => self.note_change(name),
         }
         Ok(())
     }

@@ -17,6 +17,23 @@ pub struct Known {
     /// Whether the client is told of its value, at login and at each change.
     pub reported: bool,
     pub kind: Kind,
+    pub travels: Travels,
+}
+
+/// How a setting's value gets to the leader or the owner that runs a transaction, and whether a repeat under a request id must have it too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Travels {
+    /// Only its session acts on it.
+    Nowhere,
+    /// As a field of the program or of its request. `Terms::of` says which of a request's are forwarded.
+    InRequest,
+    /// Among each call's changed settings. A repeat may have another value: a position is kept for only seconds, what a session
+    /// inherits can change without its client's doing, and the time of `tidemark each` is in its id.
+    WithCalls,
+    /// Likewise, but the ids that were used before format 13 count it as part of their requests.
+    AsHint,
+    /// Likewise, but it decides what a statement means. So it is part of the request.
+    AsMeaning,
 }
 
 pub enum Kind {
@@ -53,6 +70,7 @@ pub const INHERITED: &[Inherited] = &[
         parse: |value| parse_bool(AWAIT_STANDBY, value).map(|is_on| if is_on { "on" } else { "off" }.into()),
         of_cluster: |_| "off",
     },
+    Inherited { name: BUSY_COLUMNS, parse: |value| crate::counters::parse(BUSY_COLUMNS, value), of_cluster: |_| "" },
     // The cluster's own values of these two are not a session's to change.
     Inherited {
         name: LOG_STATEMENT,
@@ -84,7 +102,6 @@ pub fn only_for_administrators(name: &str) -> SqlError {
 /// Holds the answer to a write until the site's standby has it.
 pub const AWAIT_STANDBY: &str = "tidemark.await_standby";
 
-/// Says that no pooler shares the connection, so that a request id may be set for the next transaction.
 /// No longer a setting. The roles in a backup may still have it.
 pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
 
@@ -212,7 +229,7 @@ pub const KNOWN: &[Known] = &[
     quiet("random_page_cost", Kind::Free("4")),
     quiet("role", Kind::Constant("none")),
     quiet(ROW_SECURITY, Kind::Free("on")),
-    quiet("search_path", Kind::Free("\"$user\", public")),
+    travelling("search_path", Kind::Free("\"$user\", public"), Travels::AsMeaning),
     reported("server_encoding", Kind::Constant("UTF8")),
     reported("server_version", Kind::Constant(concat!("15.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))),
     quiet("server_version_num", Kind::Constant("150000")),
@@ -225,29 +242,29 @@ pub const KNOWN: &[Known] = &[
     quiet("tcp_keepalives_count", Kind::Free("0")),
     quiet("tcp_keepalives_idle", Kind::Free("0")),
     quiet("tcp_keepalives_interval", Kind::Free("0")),
-    quiet("tidemark.after", Kind::Field("")),
-    quiet(AT, Kind::Field("")),
-    quiet(AWAIT_STANDBY, Kind::Field("off")),
-    quiet(BUSY_COLUMNS, Kind::Free("")),
-    quiet(COUNTERS, Kind::Free("")),
-    quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
-    quiet("tidemark.lag_ms", Kind::Session),
-    quiet(LOOKUPS_MAY_LAPSE, Kind::Field("off")),
-    quiet("tidemark.max_lag", Kind::Field("")),
-    quiet("tidemark.position", Kind::Session),
-    quiet(PREFER_LEADER, Kind::Constant("off")),
-    quiet("tidemark.request_id", Kind::Field("")),
-    quiet(RESTORING, Kind::Free("")),
-    quiet(SCOPE, Kind::Free("all")),
-    quiet("tidemark.site", Kind::Session),
-    quiet(TEXT_KEYS_NAME_OWNERS, Kind::Free("")),
-    quiet(TRUST_EXISTING_ROWS, Kind::Free("")),
-    quiet(HOLD_WRITES, Kind::Field("off")),
-    quiet(USE_UNACCEPTED_ROWS, Kind::Free("")),
-    quiet("tidemark.waited_for", Kind::Session),
-    quiet(WITHOUT_SITES, Kind::Free("")),
-    quiet(WRITE_OWNERS, Kind::Free("")),
-    quiet(WRITE_TIME, Kind::Free("")),
+    travelling("tidemark.after", Kind::Field(""), Travels::InRequest),
+    travelling(AT, Kind::Field(""), Travels::WithCalls),
+    travelling(AWAIT_STANDBY, Kind::Field("off"), Travels::InRequest),
+    travelling(BUSY_COLUMNS, Kind::Free(""), Travels::AsHint),
+    travelling(COUNTERS, Kind::Free(""), Travels::AsHint),
+    travelling(KNOWN_DUMP_EDITION, Kind::Free(""), Travels::WithCalls),
+    travelling("tidemark.lag_ms", Kind::Session, Travels::Nowhere),
+    travelling(LOOKUPS_MAY_LAPSE, Kind::Field("off"), Travels::Nowhere),
+    travelling("tidemark.max_lag", Kind::Field(""), Travels::InRequest),
+    travelling("tidemark.position", Kind::Session, Travels::Nowhere),
+    travelling(PREFER_LEADER, Kind::Constant("off"), Travels::Nowhere),
+    travelling("tidemark.request_id", Kind::Field(""), Travels::InRequest),
+    travelling(RESTORING, Kind::Free(""), Travels::AsMeaning),
+    travelling(SCOPE, Kind::Free("all"), Travels::WithCalls),
+    travelling("tidemark.site", Kind::Session, Travels::Nowhere),
+    travelling(TEXT_KEYS_NAME_OWNERS, Kind::Free(""), Travels::AsMeaning),
+    travelling(TRUST_EXISTING_ROWS, Kind::Free(""), Travels::AsMeaning),
+    travelling(HOLD_WRITES, Kind::Field("off"), Travels::InRequest),
+    travelling(USE_UNACCEPTED_ROWS, Kind::Free(""), Travels::AsMeaning),
+    travelling("tidemark.waited_for", Kind::Session, Travels::Nowhere),
+    travelling(WITHOUT_SITES, Kind::Free(""), Travels::AsMeaning),
+    travelling(WRITE_OWNERS, Kind::Free(""), Travels::AsMeaning),
+    travelling(WRITE_TIME, Kind::Free(""), Travels::WithCalls),
     reported("TimeZone", Kind::Field("UTC")),
     quiet("transaction_deferrable", Kind::Free("off")),
     quiet("transaction_isolation", ISOLATION),
@@ -276,6 +293,12 @@ impl Known {
 
 pub fn known(name: &str) -> Option<&'static Known> {
     KNOWN.iter().find(|known| known.name.eq_ignore_ascii_case(name))
+}
+
+/// For a `name` as a session's changed settings have it. One with a dot that is not known is an application's own.
+pub fn travels(name: &str) -> Travels {
+    let unlisted = || if name.contains('.') { Travels::AsMeaning } else { Travels::WithCalls };
+    KNOWN.iter().find(|known| known.name == name).map_or_else(unlisted, |known| known.travels)
 }
 
 pub fn inherited(name: &str) -> Option<&'static Inherited> {
@@ -372,9 +395,16 @@ pub fn unrecognized(name: &str) -> SqlError {
 }
 
 const fn reported(name: &'static str, kind: Kind) -> Known {
-    Known { name, reported: true, kind }
+    Known { reported: true, ..quiet(name, kind) }
 }
 
+/// One of PostgreSQL's, which any query may ask for.
 const fn quiet(name: &'static str, kind: Kind) -> Known {
-    Known { name, reported: false, kind }
+    let is_own = matches!(name.as_bytes().first_chunk(), Some(b"tidemark."));
+    assert!(!is_own, "each of Tidemark's own settings says how it travels");
+    travelling(name, kind, Travels::WithCalls)
+}
+
+const fn travelling(name: &'static str, kind: Kind, travels: Travels) -> Known {
+    Known { name, reported: false, kind, travels }
 }

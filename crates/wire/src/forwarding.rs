@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Moment, NodeId, SiteId, adapter};
 use tidemark_consensus::{Incarnation, Term};
 
-use crate::client::Freshness;
+use crate::client::{Freshness, Request, Sender};
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum ForwardingMessage {
@@ -92,7 +92,7 @@ pub struct Part {
     pub bytes: Bytes,
 }
 
-/// All that another site may ask for of what a [`Request`](crate::client::Request) has.
+/// All that another site may ask for of what a [`Request`] has.
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub struct Terms {
     #[n(0)]
@@ -101,4 +101,45 @@ pub struct Terms {
     pub timeout: Option<Duration>,
     #[n(2)]
     pub awaits_standby: bool,
+    /// Set unless the request [yields](Request::yields).
+    #[n(3)]
+    pub holds_writes: Option<()>,
+}
+
+impl Terms {
+    /// The program of a `request`, and what goes with it.
+    pub fn of(request: Request) -> (Bytes, Self) {
+        // Every field is named, so that none which is added later can be forgotten.
+        let Request {
+            program,
+            freshness,
+            timeout,
+            awaits_standby,
+            yields,
+            // No lease or window may keep the owner's own clients waiting for another site's link.
+            queueing: _,
+            is_retry: _,
+            lease: _,
+            uses: _,
+            window: _,
+            // These speak of its own site's copies and peers.
+            peers: _,
+            reliance: _,
+            confirmed: _,
+            // The owner decides in what order it serves other sites, and with what share of its threads.
+            is_under_way: _,
+            has_claims: _,
+            sender: _,
+            forward_to: _,
+            unused: _,
+        } = request;
+        (program, Self { freshness, timeout, awaits_standby, holds_writes: (!yields).then_some(()) })
+    }
+
+    /// The request that the owner makes of them, on behalf of this `sender`.
+    pub fn request(self, program: Bytes, sender: Sender) -> Request {
+        let Self { freshness, timeout, awaits_standby, holds_writes } = self;
+        let (yields, sender) = (holds_writes.is_none(), Some(sender));
+        Request { program, freshness, timeout, awaits_standby, yields, sender, ..Request::default() }
+    }
 }

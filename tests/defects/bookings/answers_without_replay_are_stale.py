@@ -29,12 +29,13 @@ INSERT INTO rates SELECT 'A', k, 0 FROM generate_series(1, 99) k;
 MISS = "DELETE FROM bookings WHERE port = 'B' AND k = 0"
 READ = "SELECT n FROM {table} WHERE port = 'A' AND k = {k}"
 DIVIDE = "SELECT 1 / n FROM {table} WHERE port = 'A' AND k = {k}"
-LATE_ROW = (
-    "SELECT CASE WHEN g = 300000 THEN (" + READ + ") END AS n, repeat('x', 50) FROM generate_series(1, 300000) g"
-)
+LATE_ROW = "SELECT CASE WHEN g = 300000 THEN (" + READ + ") END AS n, repeat('x', 50) FROM generate_series(1, 300000) g"
 FORMS = {
     "a report copy after a write of no row": ("rates", [MISS, READ]),
-    "a read after a write that failed": ("sailings", ["SAVEPOINT s", "INSERT INTO bookings VALUES ('B', NULL)", "ROLLBACK TO s", READ]),
+    "a read after a write that failed": (
+        "sailings",
+        ["SAVEPOINT s", "INSERT INTO bookings VALUES ('B', NULL)", "ROLLBACK TO s", READ],
+    ),
     "a read after a draw": ("sailings", ["SELECT nextval('numbers')", READ]),
     "a query that fails after a write": ("sailings", ["INSERT INTO bookings VALUES ('B', {k})", DIVIDE]),
     "a query that fails after a write of no row": ("sailings", [MISS, DIVIDE]),

@@ -192,20 +192,15 @@ impl Inbound {
             && let Some(heading) = self.next_in_line()
         {
             let Some(Open { state, .. }) = self.open.get_mut(&heading) else { continue };
-            let State::InLine(program, Terms { freshness, timeout, awaits_standby }, since) = state else { continue };
+            let State::InLine(program, terms, since) = state else { continue };
             // A time that no client can set would overflow a deadline.
             let timeout =
-                timeout.map(|it| it.min(Duration::from_secs(u32::MAX.into())).saturating_sub(now.since(*since)));
-            let (program, freshness, awaits_standby) = (std::mem::take(program), *freshness, *awaits_standby);
+                terms.timeout.map(|it| it.min(Duration::from_secs(u32::MAX.into())).saturating_sub(now.since(*since)));
+            let request = Terms { timeout, ..*terms }.request(std::mem::take(program), SENDER);
             let ticket = Ticket(FIRST_TICKET + self.tickets_given);
             (*state, self.tickets_given) = (State::Submitted(ticket), self.tickets_given + 1);
             self.submitted.insert(ticket, heading);
-            let usual = Request { sender: Some(SENDER), yields: true, ..Request::default() };
-            requests.push((
-                ticket,
-                heading.client.site,
-                Request { program, freshness, timeout, awaits_standby, ..usual },
-            ));
+            requests.push((ticket, heading.client.site, request));
         }
         self.is_flowing = !requests.is_empty() && !self.lines.is_empty();
         requests

@@ -62,8 +62,7 @@ impl Outbound {
     }
 
     pub fn submit(&mut self, now: Moment, ticket: Ticket, site: SiteId, request: Request) {
-        let Request { program, freshness, timeout, awaits_standby, .. } = request;
-        let terms = Terms { freshness, timeout, awaits_standby };
+        let (program, terms) = Terms::of(request);
         self.held.push(Held { ticket, site, program, terms, since: now, is_cancelled: false });
         self.ask_at = now;
     }

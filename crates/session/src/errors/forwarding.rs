@@ -17,12 +17,7 @@ pub fn refused_at(
     let placement = &plan.placement;
     let [client, owner] = [here, there].map(|site| placement.site_name(site));
     let rows = |fragment: Fragment| format!("{}'s rows of {}", placement.owner_name(fragment.owner), table(fragment));
-    let changing_hands = || {
-        SqlError::new(sqlstate::COPY_TOO_STALE, format!("site {owner} no longer takes these writes from {client}"))
-            .with_hint(
-                "Nothing was written. Retry when the change of the cluster has ended; `tidemark status` shows it.",
-            )
-    };
+    let changing_hands = || for_now(format!("site {owner} no longer takes these writes from {client}"));
     match *refusal {
         Refusal::Unreachable(site) if site == there => {
             let message = format!("site {owner}, where this transaction must run, is unreachable");
@@ -35,6 +30,16 @@ pub fn refused_at(
                 .with_hint("Nothing was written. Retry, on another node of the site if you can.")
         }
         Refusal::Stopped(Stop::NotOwned(fragment)) if !fragment.is_users() => forwarded_change(owner),
+        // It may write a group's rows at any member, but claim them at only one.
+        Refusal::Stopped(Stop::NotOwned(fragment))
+            if placement.writers(fragment.owner).contains(&there)
+                && !placement.changes_what_it_writes(there)
+                && let is_member = placement.writers(fragment.owner).contains(&here)
+                && let Some(keeper) = plan.destination(here, fragment).or(is_member.then_some(here))
+                && keeper != there =>
+        {
+            two_sites(format!("rows at {owner} and claims on {} at {}", rows(fragment), placement.site_name(keeper)))
+        }
         Refusal::Stopped(Stop::NotOwned(fragment)) if placement.writers(fragment.owner).contains(&there) => {
             match plan.accepts_writes(fragment.owner, here) {
                 true => changing_hands(),
@@ -57,6 +62,14 @@ pub fn refused_at(
 /// For a write of a user's rows that has not been forwarded.
 pub fn not_owned(fragment: Fragment, plan: &Plan, here: SiteId, table: impl Fn(Fragment) -> String) -> SqlError {
     let placement = &plan.placement;
+    // The placement names a new writer some stages before that may write.
+    if placement.writers(fragment.owner).contains(&here) {
+        let (site, owner) = (placement.site_name(here), placement.owner_name(fragment.owner));
+        return for_now(format!(
+            "site {site} cannot write {owner}'s rows of {} while they change hands",
+            table(fragment)
+        ));
+    }
     if plan.destination(here, fragment).is_some() {
         let owner = placement.owner_name(fragment.owner);
         return two_sites(format!("{owner}'s rows of {} and another site's", table(fragment)));
@@ -79,6 +92,11 @@ pub fn locks_at_two_sites(kept_at: &str, wanted_at: &str) -> SqlError {
     SqlError::new(sqlstate::NO_COPY_HELD, message)
         .with_detail("LOCK TABLE and temporary tables take locks at the client's own site.")
         .with_hint("Release those first, or use another connection.")
+}
+
+fn for_now(message: String) -> SqlError {
+    SqlError::new(sqlstate::COPY_TOO_STALE, message)
+        .with_hint("Nothing was written. Retry when the change of the cluster has ended; `tidemark status` shows it.")
 }
 
 fn two_sites(what: String) -> SqlError {

@@ -89,6 +89,9 @@ impl<H: Host> Session<H> {
                 self.cursors.close(name, self.replies.has_gaps()).map(|()| "CLOSE CURSOR")?
             }
             Command::CloseAll => {
+                if let Some(number) = self.portals.oldest_named() {
+                    self.answer_before_closing(number).await?;
+                }
                 self.cursors.close_all(self.replies.has_gaps());
                 self.portals.clear();
                 "CLOSE CURSOR ALL"

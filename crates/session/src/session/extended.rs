@@ -20,6 +20,7 @@ use crate::protocol::Frame;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::{Cursor, Fetch, Style};
 use crate::statements::{Kind, Prepared, TypesState};
+use crate::transaction::Ending;
 use crate::{Host, describe, errors};
 
 const STATEMENT: u8 = b'S';
@@ -340,15 +341,28 @@ impl<H: Host> Session<H> {
         if has_changed { Err(errors::fetch_of_changed_row()) } else { Ok(()) }
     }
 
-    pub(super) fn close(&mut self, frame: Frame) -> Result<()> {
+    pub(super) async fn close(&mut self, frame: Frame) -> Result<()> {
         let Close { target_type, name, .. } = frame.decode()?;
         match target_type {
             STATEMENT => self.statements.remove(&name.unwrap_or_default()),
-            PORTAL => self.portals.remove(&name.unwrap_or_default()),
+            PORTAL => {
+                let name = name.unwrap_or_default();
+                if let Ok(&mut Portal { number, .. }) = self.portals.get_mut(&name) {
+                    self.answer_before_closing(number).await?;
+                }
+                self.portals.remove(&name);
+            }
             other => return Err(violation(format!("invalid CLOSE message subtype {other}"))),
         }
         reply::bare(&mut self.replies.output, reply::CLOSE_COMPLETE);
         Ok(())
+    }
+
+    /// Before it closes the portals from this `number` on. That is to be skipped if an earlier call fails, and a portal from before a
+    /// savepoint outlasts such a failure.
+    pub(super) async fn answer_before_closing(&mut self, number: u64) -> Result<()> {
+        let may_outlast = self.block.savepoints.innermost().is_some_and(|savepoint| number < savepoint.portals);
+        if may_outlast && self.replies.has_gaps() { self.execute_calls(Ending::StayOpen).await } else { Ok(()) }
     }
 
     /// Describes a statement under the schema that it would run on now.

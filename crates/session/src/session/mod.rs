@@ -248,7 +248,7 @@ impl<H: Host> Session<H> {
                         }
                     }
                     tag::EXECUTE => self.execute(frame, unsent).await?,
-                    _ => self.close(frame)?,
+                    _ => self.close(frame).await?,
                 }
                 self.reserve_replies(written)?;
             }

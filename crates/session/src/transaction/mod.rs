@@ -334,7 +334,7 @@ impl Transaction {
         if ending == Ending::Commit && self.needs_confirming() {
             self.interactive.iter_mut().filter(|it| it.has_other_reads).for_each(|it| it.require_replay());
         }
-        State::start(self, ending, is_block)
+        State::start(self, ending, is_block, now)
     }
 
     /// It stays open, and from `now` on it waits for its client.

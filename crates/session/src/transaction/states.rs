@@ -102,6 +102,8 @@ struct Execution {
     ending: Ending,
     /// Whether its client has sent BEGIN.
     is_block: bool,
+    /// How long after the moment from which its lag counts it has begun.
+    delay: Duration,
     has_caught_up: bool,
     /// Whether its latest run was at the leader.
     was_sent: bool,
@@ -127,13 +129,15 @@ struct FinishedRun {
 }
 
 impl State {
-    pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
+    pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool, now: Moment) -> Self {
+        let delay = now.since(transaction.demands.read.began);
         let has_answered = transaction.has_answered();
         let (has_caught_up, has_refreshed, rights) = (false, false, Rights::READER);
         let mut execution = Execution {
             transaction,
             ending,
             is_block,
+            delay,
             has_caught_up,
             has_refreshed,
             rights,
@@ -466,7 +470,12 @@ impl AtLeader {
         };
         match submission.outcome {
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
-                Ok(report) => execution.conclude_sent(FinishedRun { report, receipt: Receipt::of_leader(finished) }),
+                Ok(report) => {
+                    // The leader counts from when the request came.
+                    let lag = finished.lag.saturating_sub(execution.delay);
+                    execution
+                        .conclude_sent(FinishedRun { report, receipt: Receipt { lag, ..Receipt::of_leader(finished) } })
+                }
                 Err(_) => unknown(execution),
             },
             Outcome::Unknown => unknown(execution),

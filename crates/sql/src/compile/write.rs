@@ -353,9 +353,6 @@ impl Compiler<'_> {
         super::require_sealed(&table, &mut self.catalog)?;
         self.compile_indexes(&table)?;
         self.unit.tables.note_write(&table, &kind);
-        if !target.returning.is_empty() {
-            self.require(Privilege::Select, &table);
-        }
         let (schema, name) = split_name(&table.name);
         let as_named =
             Relation { name: name.to_owned(), schema: Some(schema.to_owned()), ..scope.relations[0].clone() };
@@ -366,9 +363,14 @@ impl Compiler<'_> {
             checks.push(self.rule(&table, rule, Some(row))?.0);
         }
         self.scopes.push(Scope { clause: Some("RETURNING"), ..scope });
-        let reads = self.uses.reads;
+        let (reads, earlier_references) = (self.uses.reads, self.references.len());
         let listed = self.expand(&target.returning)?;
         let (returning, columns) = self.outputs(&listed, &[])?;
+        let mut slots_read = self.references[earlier_references..].iter().copied().collect();
+        returning.iter().for_each(|expr| expr.add_slots_read(&mut slots_read));
+        if as_named.slots().any(|slot| slots_read.contains(&slot)) {
+            self.require(Privilege::Select, &table);
+        }
         // RETURNING runs between the writes.
         let keeps_snapshot = self.uses.reads > reads;
         self.scopes.pop();

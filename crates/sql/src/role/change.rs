@@ -7,6 +7,7 @@ use super::syntax::{Attribute, Password, RoleStatement};
 use super::{Grantee, Group, PUBLIC_ROLE, Role, Verifier};
 use crate::catalog::Catalog;
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate};
+use crate::setting::BUSY_COLUMNS;
 use crate::{Notice, Severity, Tag};
 
 pub fn run(
@@ -87,6 +88,10 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
                     return Err(SqlError::invalid_parameter(format!("there is no site \"{unknown}\"")).into());
                 }
                 role.sites.clone_from(sites);
+            }
+            Attribute::Setting(BUSY_COLUMNS, Some(_)) if access.format() < tidemark_base::Format::THIRTEEN => {
+                let what = format!("storing {BUSY_COLUMNS} for a role before format 13");
+                return Err(SqlError::unsupported(what, "Run `tidemark upgrade` first.").into());
             }
             Attribute::Setting(name, Some(value)) => drop(role.settings.insert((*name).into(), value.clone())),
             Attribute::Setting(name, None) => drop(role.settings.remove(*name)),
