@@ -168,12 +168,16 @@ fn ddl_writes_only_what_it_names_and_keys_can_be_put_in_words() {
 fn a_room_is_swept_once_no_session_holds_its_lock() {
     use tidemark_base::{Access, Direction, Tick};
     use tidemark_sql::advisory::{Claim, ClaimResult, Holding};
-    use tidemark_sql::temporary::{Room, rooms};
+    use tidemark_sql::temporary::{Room, rooms, sweep, unswept};
 
     let memory = &mut Database::new("").memory;
     let claim = |holder, number, wanted, seconds: u64, access: &mut dyn Access| {
         let (holding, now) = (Holding { number, ..Holding::default() }, Tick(seconds * 1_000_000));
         assert_eq!(Claim { holder, holding, wanted, now, request: None }.make(access).unwrap(), ClaimResult::Granted);
+        // Only the room of the node that dies is left to the background.
+        let keys = unswept(None, access).unwrap();
+        assert_eq!(keys.len(), usize::from(holder == 8));
+        sweep(&keys, access).unwrap();
         let rows = access.scan(&rooms(access).span(), Direction::Forward, 9).unwrap().rows;
         Vec::from_iter(rows.iter().map(|(_, row)| row.value[0]))
     };
