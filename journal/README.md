@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A write runs at its owner](forwarded-writes.md), also [under a lock](locks-from-another-port.md)
 - [Answers that no COMMIT replays](answers-without-a-replay.md)
 - [One request id, two owners](one-id-two-owners.md)
+- [A model of request ids](a-model-of-request-ids.md)
 
 **A node**
 

@@ -15,7 +15,6 @@ with the answer "sold out". Another request under the same id still runs. `tidem
 **Cost.** A request with an id that reads a group's rows makes up to two more reads for each other member and each of the group's tables that it has written under an id. That was not measured.
 The very same request under the same id can no longer run at two members.
 
-An id still holds only at its site. A repeat runs at another member if the first try has not arrived there, and the two conflict in no row. To rule that out, every such write would have to ask every member.
+A first try that has yet to arrive is [another bug](repeat_at_other_member_books_group_twice.md).
 
 **Test.** `tests/defects/takeover/early_repeat_at_heir_doubles_group_write.py`.
-It also shows that a block which is sent statement by statement is refused only at its COMMIT, and sees the first try's writes until then.

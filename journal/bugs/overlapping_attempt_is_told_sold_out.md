@@ -1,15 +1,15 @@
-# An overlapping attempt is told "sold out" although its request took effect (open)
+# An overlapping attempt was told "sold out" although its request took effect
 
-**How it shows.** `tests/promises/two_owners.py` sends overlapping attempts under one id to one port. They choose their owner by chance, and some find nothing to write.
-In a debug build of `b07c0c0c`, four runs of four had one or two such requests among about 4,500. Their attempts were told, for example, A, "sold out", A and A. Every answer should be that of the one that took effect.
+**Found by** an independent test of request ids.
 
-Nothing took effect twice, and the id was not left free. The same check had passed on a plain build of `0ccc6dbd`, whose request ids have the same code.
+**How it showed.** In `tests/promises/two_owners.py`, one or two requests in 4,500, and only beside DDL. A review then staged it at will, with three attempts and no DDL.
 
-**Cause.** Not traced. One run with DDL and no faults showed it. Two with no DDL did not, which at this rate is weak evidence.
-We suspected the last arm for a finished check in `CheckingRequestId::resume`, which goes on after any end that it does not know. **That was wrong:** with that arm giving `40003`, three runs of six still failed.
-Those ran side by side in a debug build, as `two_owners.py faults= seconds=40`. In all seven requests whose record was read, the attempts were single calls, and not blocks.
-We do not know whether [the last fix to these ids](answered_id_is_free_at_its_port.md) brought it.
+**Cause.** A sell-out records its id at the owners that it has read, before its port has agreed. A slow attempt found that record under a referral that had since been withdrawn, and believed it. DDL only made attempts slow. An earlier guess, that a finished check went on after an unknown end, was wrong.
 
-**Why it is open.** It was found after the last full test, with no time to trace it. A guess in this code could make a request take effect twice.
+**Fix.** An owner's answer is given only once the port names that owner. See [the rules](../a-model-of-request-ids.md).
 
-**Test.** Only that check, which is not in CI.
+**Siblings.** A withdrawal's answer was believed in the same way. And a sell-out believed the first owner that it asked, although the next had the booking.
+
+**Cost.** A repeat that an owner answers makes one more commit at its own site.
+
+**Test.** The script of this name, `repeat_is_stopped_wherever_its_first_attempt_went`, and the model's `TrustReferredOwner`.

@@ -44,6 +44,14 @@ pub fn request_referred(site: &str) -> SqlError {
     SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message).with_hint("Keep the id, and repeat the request.")
 }
 
+/// The record of where the id is would be lost with `site`, and its heir would let the request take effect elsewhere too.
+pub fn request_id_not_at_standby(site: &str) -> SqlError {
+    let message = format!("the standby of site {site} has not confirmed where this request id is");
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_detail("This attempt has written no rows.")
+        .with_hint("Keep the id, and repeat the request. That waits for the standby again.")
+}
+
 pub fn request_overtaken() -> SqlError {
     let message = "another attempt under this request id has overtaken this one, and may take effect at another site";
     SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message).with_hint("Keep the id, and repeat the request.")

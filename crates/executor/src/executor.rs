@@ -1,7 +1,7 @@
 //! Runs programs for the leader.
 
 use bytes::Bytes;
-use tidemark_base::{Access, CatalogUses, Executor, Stop, Summary, TableId, Verdict};
+use tidemark_base::{Access, CatalogUses, Executor, Format, Stop, Summary, TableId, Verdict};
 use tidemark_sql::setting::{COUNTERS, changed};
 use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory, notifications};
 use tidemark_value::Context;
@@ -10,7 +10,7 @@ use crate::audit::{Audit, Auditor};
 use crate::forwarded::{self, CertificatePolicy};
 use crate::guard::Guard;
 use crate::program::{Destinations, encode};
-use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, referral, rights_of};
+use crate::{Call, End, Input, Program, Read, Referring, Report, Run, errors, grantee_of, referral, rights_of};
 
 /// Answers travel in the site's log.
 pub(crate) const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -92,7 +92,12 @@ impl SqlExecutor {
         }
         let run = self.runs(rights, ANSWER_BYTES_MAX);
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
-        if let Some(report) = request_id.look_up(program.identity.as_deref(), program.commit, access)? {
+        if request_id.only_to_fence.is_some() {
+            let report = replay(run, program, access)?;
+            return request_id.look_elsewhere(program.identity.as_deref(), false, access).map(|_| report);
+        }
+        let commits_calls = program.commit && !request_id.referring.as_ref().is_some_and(Referring::is_step);
+        if let Some(report) = request_id.look_up(program.identity.as_deref(), commits_calls, access)? {
             return Ok(report);
         }
         if let Some(report) = referral::take_step(request_id, program, access)? {
@@ -102,8 +107,10 @@ impl SqlExecutor {
         if let Some(refusal) = request_id.look_elsewhere(program.identity.as_deref(), program.commit, access)? {
             return Ok(refusal);
         }
-        if program.commit
-            && matches!(report.end, End::Done)
+        // No answer is given here, not even an error, while an earlier attempt may have taken effect elsewhere. An owner
+        // of format 12 would take the withdrawal of a block that has just begun for another request's.
+        if matches!(report.end, End::Done | End::Failed(_))
+            && (program.commit || access.format() >= Format::THIRTEEN)
             && access.client_site() == access.site()
             && let Some(refusal) = referral::standing(request_id, program, None, access)?
         {

@@ -260,6 +260,9 @@ pub struct Report {
     /// The one that it has made, or if it has failed, the one that stands in its way.
     #[n(20)]
     pub referral: Option<Box<crate::Referral>>,
+    /// Set with an [`End::Repeat`] whose two attempts have only their first query in common.
+    #[n(21)]
+    pub only_begins_alike: Option<()>,
     /// The calls of a finished run that are [large writes](crate::is_large_write), each with the rows written up to its end.
     /// With none, a call is one that has changed the catalog, which the text of a `DO` does not tell.
     #[cbor(skip)]
@@ -634,6 +637,7 @@ impl Report {
             guesses: None,
             other_destinations: None,
             referral: None,
+            only_begins_alike: None,
             large_writes: Vec::new(),
             taken: None,
             misplacement: None,

@@ -4,6 +4,9 @@
 //! a commit, it logs a numbered **referral** to that owner. While that stands, it neither commits under the id itself nor refers it to
 //! another. To go on it has the owner **withdraw** it: that either finds the id used, or logs that it takes no attempt up to that number.
 //!
+//! An owner may also have the id from an attempt that wrote nothing, and that had no referral. So an owner's answer counts only once the
+//! client's site names that owner. `tidemark_model::ids` checks these rules.
+//!
 //! Each step is a transaction at one site, which may be repeated or left undone. So nothing is held, and nothing needs cleaning up.
 //! The rows expire like ids, and pass to an heir with them.
 
@@ -46,6 +49,13 @@ pub enum Referring {
     Answered(#[n(0)] Vec<Referral>, #[n(1)] SiteId),
 }
 
+impl Referring {
+    /// Whether its program commits only a referral or a withdrawal, while the transaction may have more calls to come.
+    pub(crate) fn is_step(&self) -> bool {
+        matches!(self, Self::After(_, Some(_)) | Self::Withdraw(_) | Self::Answered(..))
+    }
+}
+
 #[derive(Encode, Decode)]
 struct Row {
     #[n(0)]
@@ -74,7 +84,7 @@ pub(crate) fn take_step(id: &RequestId, program: &Program, access: &mut dyn Acce
         Some(Referring::Withdraw(Referral { from, number, .. })) => (from, here, number),
     };
     if !matches!(id.referring, Some(Referring::Answered(..)))
-        && let Some(refusal) = id.look_elsewhere(program.identity.as_deref(), true, access)?
+        && let Some(refusal) = id.look_elsewhere(program.identity.as_deref(), false, access)?
     {
         return Ok(Some(refusal));
     }
@@ -84,7 +94,7 @@ pub(crate) fn take_step(id: &RequestId, program: &Program, access: &mut dyn Acce
     Ok(Some(Report { referral: Some(Box::new(Referral { from, to, number: row.number })), ..done() }))
 }
 
-/// The refusal of an attempt that is to commit at the `owner`, or else here, while the id is referred to another site.
+/// The refusal of an attempt that is to commit at the `owner`, or else to be answered here, while the id is referred to another site.
 pub(crate) fn standing(
     id: &RequestId,
     program: &Program,

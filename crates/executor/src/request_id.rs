@@ -5,11 +5,15 @@
 //! order like any two writers of one row. The row holds the answers, for a repeat, and a [`Fingerprint`] of the
 //! statements, so that another request under the same id is told so and does not get those answers.
 //!
+//! What a client sends after it has been shown an answer may depend on that answer. So such an attempt is known by its first query alone.
+//!
 //! A lost site's rows may survive without that row, or only some of them. So its heir [traces](Access::trace_request) each id.
 //!
 //! The schema may have changed by the time of a repeat, which may then have other values, or not compile at all. So the row also
 //! has fingerprints that depend less on types, and the [`Signature`]s by which a session can read a repeat as it read the first.
 
+mod early_answers;
+mod plain;
 mod settings;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,10 +28,11 @@ use tidemark_base::{
 };
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
-use tidemark_value::{Type, Value};
+use tidemark_value::Type;
 
+pub use self::early_answers::EarlyAnswers;
+use self::plain::plain_input;
 use self::settings::counted_settings;
-use crate::executor::ANSWER_BYTES_MAX;
 use crate::program::Destinations;
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Referring, Report, errors};
@@ -81,6 +86,12 @@ pub struct RequestId {
     copies_read: Option<Vec<Fragment>>,
     #[n(19)]
     pub(crate) referring: Option<Referring>,
+    /// The first query, look-ups aside, of which its client has been shown this attempt's own answer.
+    #[n(20)]
+    first_shown: Option<usize>,
+    /// Set if its program only queues for rows. It then asks nothing about the id.
+    #[n(21)]
+    pub(crate) only_to_fence: Option<()>,
     /// Set if its calls have [hints](settings): what it would be without those.
     #[n(25)]
     unhinted: Option<Box<Self>>,
@@ -151,70 +162,6 @@ impl<'a> Forms<'a> {
 
 /// The index of a call, what it has asked of an advisory lock, and whether that succeeded.
 type LockUse = (usize, LockCall, bool);
-
-/// The answers that a transaction without BEGIN has given before its end, at a Flush or a COPY. Its commit gives only the rest.
-#[derive(Clone, Debug, Default, Encode, Decode)]
-pub struct EarlyAnswers {
-    #[n(0)]
-    count: usize,
-    /// One after another.
-    #[cbor(n(1), with = "minicbor::bytes")]
-    encoded: Vec<u8>,
-    /// What they take once a repeat has decoded them.
-    #[cbor(skip)]
-    footprint: usize,
-    #[cbor(skip)]
-    has_overflowed: bool,
-}
-
-impl EarlyAnswers {
-    /// They are written with the transaction, so they must leave room for the 32 MiB of rows that it is promised.
-    const BYTES_MAX: usize = 16 << 20;
-
-    /// Whether it stays small with these `answers`. Only so much is kept on the mere chance that a repeat will want it.
-    pub fn is_short_with(&self, answers: &[Answer]) -> bool {
-        // An answer with no rows has no footprint, but still takes a few bytes.
-        self.bytes() + answers.iter().map(|it| it.bytes_to_record() + 16).sum::<usize>() <= SHORT_ANSWERS_BYTES_MAX
-    }
-
-    pub fn count(&self) -> usize {
-        self.count
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.encoded.len()
-    }
-
-    pub fn has_overflowed(&self) -> bool {
-        self.has_overflowed
-    }
-
-    /// Keeps all of them, or none if they are too large.
-    pub fn add(&mut self, answers: &[Answer]) {
-        self.footprint += answers.iter().map(Answer::bytes_to_record).sum::<usize>();
-        self.has_overflowed |= self.footprint > ANSWER_BYTES_MAX;
-        if self.has_overflowed {
-            return;
-        }
-        let encoded = Vec::from_iter(answers.iter().map(encode));
-        self.has_overflowed = self.bytes() + encoded.iter().map(Bytes::len).sum::<usize>() > Self::BYTES_MAX;
-        if !self.has_overflowed {
-            self.count += answers.len();
-            encoded.iter().for_each(|answer| self.encoded.extend_from_slice(answer));
-        }
-    }
-
-    /// The encoding of one list of these and the `rest`.
-    fn encode_with(&self, rest: &[Answer]) -> Bytes {
-        let mut encoder = minicbor::Encoder::new(Vec::new());
-        encoder.array((self.count + rest.len()) as u64).expect("a vector takes all that is written");
-        encoder.writer_mut().extend_from_slice(&self.encoded);
-        for answer in rest {
-            encoder.encode(answer).expect("a vector takes all that is written");
-        }
-        encoder.into_writer().into()
-    }
-}
 
 /// How one of a transaction's statements was prepared.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -329,6 +276,8 @@ impl RequestId {
             read: None,
             copies_read: None,
             referring: None,
+            only_to_fence: None,
+            first_shown: calls.iter().position(|call| call.seen.is_some() && !call.is_lookup),
             is_whole: false,
             early_answers: EarlyAnswers::default(),
             rollbacks,
@@ -344,6 +293,15 @@ impl RequestId {
     pub fn for_recall(name: String, text: &str) -> Self {
         let signature = Signature { text: short_hash(text), call: 0, parameters: Vec::new() };
         Self { signatures: vec![signature], ..Self::new(name, &[], &[], 0, &DroppedCalls::default()) }
+    }
+
+    /// Whether only its first query is sure to be the same at every attempt.
+    pub fn has_been_shown(&self) -> bool {
+        self.first_shown.is_some()
+    }
+
+    pub fn only_to_fence(self) -> Self {
+        Self { only_to_fence: Some(()), ..self }
     }
 
     pub fn whole_if(self, is_whole: bool) -> Self {
@@ -423,7 +381,8 @@ impl RequestId {
     /// The report for an attempt whose id is used already, if it is.
     ///
     /// An attempt that has asked to commit must have the same calls as the first. Any other has shown only its first few
-    /// calls, and counts as a repeat if the first attempt began with those. It is given the answers to those.
+    /// calls, and counts as a repeat if the first attempt began with those. It is given the answers to those. One that
+    /// [has been shown](Self::has_been_shown) answers of its own needs only the same first call, and is then given none.
     pub(crate) fn look_up(
         &self,
         identity: Option<&Identity>,
@@ -481,7 +440,8 @@ impl RequestId {
 
     /// Whether it is sure to be another request than the one with this `outline`. One that may go on is known only by its first call.
     fn is_unlike(&self, outline: &[u8], commits: bool) -> bool {
-        let (digests, part) = (outline.as_chunks().0, usize::from(commits || self.is_whole));
+        let is_known_whole = (commits || self.is_whole) && !self.has_been_shown();
+        let (digests, part) = (outline.as_chunks().0, usize::from(is_known_whole));
         !digests.is_empty() && !self.fingerprint.0.is_empty() && !self.outline().any(|it| digests.contains(&it[part]))
     }
 
@@ -528,6 +488,15 @@ impl RequestId {
         let begins_alike = fits_answers || sent().any(|((own, first), _)| own.is_prefix_of(first));
         let may_go_on = !commits && !self.is_whole;
         let is_repeat = is_identical || may_go_on && begins_alike;
+        if let Some(shown) = self.first_shown.filter(|_| !is_repeat) {
+            let (own_sent, first_sent) =
+                (own_kept.or_with(None, own_dropped).0, first_kept.or_with(None, first_dropped).0);
+            let mut pairs = kept().chain(own_sent.paired(first_sent, has_other_types));
+            if pairs.any(|(own, first)| own.0.get(..=shown).is_some_and(|start| first.0.starts_with(start))) {
+                let end = End::Repeat(position, first.lag_micros);
+                return Report { only_begins_alike: Some(()), ..Report::new(Vec::new(), end) };
+            }
+        }
         if !is_repeat && let Some(unhinted) = self.without_hints() {
             return unhinted.compare(row, commits);
         }
@@ -601,7 +570,7 @@ impl RequestId {
 
     fn encode_kept(&self, answers: &[Answer]) -> Bytes {
         let early = &self.early_answers;
-        let has_all = early.count == self.answered;
+        let has_all = early.count() == self.answered;
         let leaves_answers = self.repeats_answers || self.leaves_short_answers && early.is_short_with(answers);
         early.encode_with(if has_all && leaves_answers { answers } else { &[] })
     }
@@ -671,55 +640,6 @@ impl Signature {
     }
 }
 
-/// Its parameters, with [`plain`] values for those whose types were inferred. None if that changes nothing.
-fn plain_input(call: &Call) -> Option<Input> {
-    let (Input::Parameters(values), Some(declared)) = (&call.input, &call.statement.declared) else { return None };
-    let is_inferred = |at: usize| declared.get(at).is_none_or(|&of| of == Type::Unknown);
-    let changed = || values.iter().enumerate().map(|(at, value)| is_inferred(at).then(|| plain(value)).flatten());
-    let merged = || changed().zip(values).map(|(plain, value)| plain.unwrap_or_else(|| value.clone())).collect();
-    changed().any(|it| it.is_some()).then(|| Input::Parameters(merged()))
-}
-
-/// One form for what a driver such as asyncpg sends for one value of its program under different types: 5 is the same as an
-/// `integer`, a `numeric` or a `real`. None if the value has that form already.
-fn plain(value: &Value) -> Option<Value> {
-    let by_digits = |text: String| {
-        let text = if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { &text };
-        // A float of eight bytes may have over 300 digits.
-        let otherwise = || {
-            if text.len() > 64 {
-                Value::text(format!("{:x}", u128::from_be_bytes(*digest(&text))))
-            } else {
-                Value::text(text)
-            }
-        };
-        text.parse().map_or_else(|_| otherwise(), Value::Int)
-    };
-    Some(match value {
-        // SQL would show a large or small one with an exponent, and Rust never does.
-        Value::Float(number) if number.is_finite() => by_digits(number.to_string()),
-        Value::Real(number) if number.is_finite() => by_digits(number.to_string()),
-        Value::Numeric(_) | Value::Float(_) | Value::Real(_) => by_digits(shortened(value.to_string())),
-        Value::Uuid(_) | Value::Inet(_) => Value::text(value.to_string()),
-        Value::Padded(text) | Value::Json(text) => Value::text(text),
-        Value::Date(time) | Value::WallTime(time) => Value::Timestamp(*time),
-        Value::Array(all) => Value::Array(all.iter().map(|it| plain(it).unwrap_or_else(|| it.clone())).collect()),
-        _ => return None,
-    })
-}
-
-/// The float 0.1 is exactly a `numeric` of 55 digits, and is sent as that. This gives it back its short form.
-fn shortened(digits: String) -> String {
-    // A float has as many decimal places as binary ones, and up to 15 digits it has no shorter form.
-    let places = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    let is_exact = |float: &f64| {
-        let has_no_more_places = (float * 2_f64.powi(places as i32)).fract() == 0.0;
-        digits.len() > 15 && places > 0 && has_no_more_places && format!("{float:.places$}") == digits
-    };
-    let float = digits.parse::<f64>().ok().filter(is_exact);
-    float.map_or(digits, |float| float.to_string())
-}
-
 /// For [`Header::rollbacks`], from whether each call is in force.
 fn rollbacks_of(in_force: impl Iterator<Item = bool>) -> Option<Digest> {
     let undone = Vec::from_iter(in_force.enumerate().filter(|(_, is_in_force)| !is_in_force).map(|it| it.0));
@@ -739,6 +659,8 @@ fn short_hash(text: &str) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_value::Value;
+
     use super::*;
     use crate::Statement;
 
@@ -758,35 +680,5 @@ mod tests {
         assert!(!fingerprint([0, 2]).is_prefix_of(&whole));
         assert!(!fingerprint((0..20).chain([0])).is_prefix_of(&whole));
         assert!(!fingerprint(0..3).is_prefix_of(&fingerprint(0..2)));
-    }
-
-    /// Eight bytes from a client must not become hundreds, in a form that is made for every request with an id.
-    #[test]
-    fn the_plain_form_of_a_float_is_short_and_is_that_of_its_exact_digits() {
-        for float in [0.1, -2.5e-7, 1e300, 2_f64.powi(-300), f64::MAX, 5e-324] {
-            let form = plain(&Value::Float(float)).expect("a float has another form");
-            assert!(form.to_string().len() <= 64, "{float:e} became {form}");
-            assert_ne!(Some(form), plain(&Value::Float(float.next_down())));
-        }
-        // It is written out to as many places as were sent, and not to all the 1,074 that a float can have.
-        for places in [55, 60] {
-            assert_eq!(shortened(format!("{:.places$}", 0.1)), "0.1");
-        }
-        assert_eq!(shortened(format!("{:.54}", 0.1)), format!("{:.54}", 0.1));
-    }
-
-    /// Each side counts its best of many short rounds, so a busy machine changes nothing.
-    #[test]
-    fn a_tiny_numeric_is_compared_with_a_float_in_less_time_than_writing_that_out_takes() {
-        let time = |work: &dyn Fn() -> String| {
-            let began = std::time::Instant::now();
-            std::hint::black_box(work());
-            began.elapsed()
-        };
-        let (float, digits) = (std::hint::black_box(1e-300), format!("{:.300}", 1e-300));
-        let round = |_| (time(&|| shortened(digits.clone())), time(&|| format!("{float:.1074}")));
-        let (compared, written_out): (Vec<_>, Vec<_>) = (0..2000).map(round).unzip();
-        let [compared, written_out] = [compared, written_out].map(|times| times.into_iter().min().unwrap());
-        assert!(2 * compared < written_out, "{compared:?} against {written_out:?}");
     }
 }

@@ -10,7 +10,7 @@
 //!
 //! This is the model of one lane, with uncommitted entries. [`lanes`] has the second lane, summaries and reseeding,
 //! [`schema`] the deciding of changes to the schema, [`fences`] their place in the order, [`change`] a change of placement,
-//! [`witnesses`] the reading of a lost site's rows, and [`fresh`] the third rule.
+//! [`witnesses`] the reading of a lost site's rows, [`fresh`] the third rule, and [`ids`] request ids.
 //!
 //! Raft is taken as given, and ranges, relays and collection are left to the simulator.
 //!
@@ -22,6 +22,7 @@ pub mod change;
 pub mod fences;
 pub mod fresh;
 mod frontier;
+pub mod ids;
 pub mod lanes;
 mod placement;
 mod properties;

@@ -23,6 +23,10 @@ pub(crate) fn compare(kept: &Ran, run: impl FnOnce(Memo) -> Result<Ran, DiskErro
     }
     let is_finished = |ran: &Ran| !matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory));
     let Some(fresh) = run(Memo::default()).ok().filter(is_finished) else { return };
+    // The scheduler looks again for other members' tries before it commits.
+    if fresh.lookout != kept.lookout {
+        return;
+    }
     let effects = |ran: &Ran| {
         let writes = ran.writes.fragments().flat_map(|fragment| ran.writes.within(fragment));
         let writes = Vec::from_iter(writes.map(|(key, existed, value)| (key.clone(), existed, value.cloned())));

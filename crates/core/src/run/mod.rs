@@ -41,10 +41,13 @@ pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 use self::numbering::{Above, SKIPPED_MAX};
-pub(crate) use self::numbering::{HEADROOM, Numbering, deletions_key, is_deletions_key};
+pub(crate) use self::numbering::{
+    HEADROOM, Numbering, deletions_key, is_deletions_key, is_rowless_key, request_id_key,
+};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, FirstTry, Packed, Ran};
 pub(crate) use self::receipts::receipt_for_restored;
+pub(crate) use self::repeats::Lookout;
 use self::rows::Rows;
 pub(crate) use self::sort_key::SortKey;
 pub(crate) use self::summary_changes::SummaryChanges;
@@ -155,6 +158,7 @@ pub(crate) struct Run<'a> {
     /// See [`Access::read_without`].
     away: Vec<SiteId>,
     repeats: Option<FirstTry>,
+    lookout: Lookout,
     receipts: Vec<tidemark_wire::stream::Write>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
@@ -244,6 +248,7 @@ impl<'a> Run<'a> {
             may_use_unaccepted: false,
             away: Vec::new(),
             repeats: None,
+            lookout: Lookout::default(),
             receipts: Vec::new(),
             held_fragments: BTreeSet::new(),
             indexes_for_update: BTreeSet::new(),
@@ -308,6 +313,7 @@ impl<'a> Run<'a> {
             ranges,
             schema_change,
             repeats: self.repeats,
+            lookout: self.lookout,
             receipts: self.receipts,
             summary_changes,
             numbering: self.numbering,

@@ -22,6 +22,17 @@ pub(crate) fn deletions_key(placement: &Placement, fragment: Fragment) -> Option
     (is_shown(fragment) && placement.writers(fragment.owner).len() > 1).then(|| fragment.key(&DELETIONS))
 }
 
+/// The same for a [request id](super::repeats), by its hash. It sorts just before the [`deletions_key`].
+pub(crate) fn request_id_key(placement: &Placement, fragment: Fragment, hash: u64) -> Option<Bytes> {
+    let is_shared = is_shown(fragment) && placement.writers(fragment.owner).len() > 1;
+    is_shared.then(|| fragment.key(&[&DELETIONS[1..], &[0], &hash.to_be_bytes()].concat()))
+}
+
+/// Whether it is a [`deletions_key`] or a [`request_id_key`].
+pub(crate) fn is_rowless_key(key: &[u8]) -> bool {
+    key.get(Fragment::BYTES..).is_some_and(|rest| rest.starts_with(&DELETIONS[1..]))
+}
+
 pub(crate) fn is_deletions_key(key: &[u8]) -> bool {
     key.strip_suffix(&DELETIONS).is_some_and(|prefix| prefix == &Fragment::of(key).prefix()[..])
 }

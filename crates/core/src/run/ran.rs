@@ -10,7 +10,7 @@ use tidemark_base::{Fragment, LayoutId, OwnerId, Position, Span, Stop, Verdict};
 use tidemark_wire::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
 use tidemark_wire::schema::ChangeNumber;
 
-use super::{Memo, Numbering, Reads, SummaryChanges, WriteSet};
+use super::{Lookout, Memo, Numbering, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
 use crate::context::Context;
 use crate::site::{Frontier, Limit};
@@ -36,6 +36,7 @@ pub(crate) struct Ran {
     pub schema_change: Option<ChangesSchema>,
     /// Set if it has found its request id used.
     pub repeats: Option<FirstTry>,
+    pub lookout: Lookout,
     /// They are [written with it](super::receipts), by rising key.
     pub receipts: Vec<tidemark_wire::stream::Write>,
     pub summary_changes: SummaryChanges,

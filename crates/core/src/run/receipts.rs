@@ -45,6 +45,11 @@ pub(super) struct Receipt {
 }
 
 impl Receipt {
+    /// A standby has these, for their answers. That of a restored id names no parts either, but has no record.
+    pub fn has_written_nothing(&self) -> bool {
+        self.parts.is_empty() && !(self.record.is_empty() && self.outline.is_none())
+    }
+
     pub fn trace(&self, position: Position, fate: Fate) -> Trace {
         Trace { position, record: self.record.clone(), outline: self.outline.clone().unwrap_or_default().into(), fate }
     }

@@ -1,10 +1,37 @@
 //! What a run finds out about earlier tries of its request.
+//!
+//! Two members of a group must not both write its rows under one id, even if they share no row. So such a write fences its id's
+//! [`request_id_key`] beside its rows, and reads that key too. By the two rules, the one at the later position then commits only once
+//! the other has arrived. Nothing is stored under that key, so the write keeps a [`Lookout`] until it commits.
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Access, ClusterView, Fate, Fragment, LayoutId, Mode, Position, Provenance, SiteId, Stop, Trace};
+use bytes::Bytes;
+use tidemark_base::{
+    Access, ClusterView, Fate, Fragment, Keys, LayoutId, Mode, OwnerId, Position, Provenance, SiteId, Stop, Trace,
+};
 
-use super::{FirstTry, GET_UNITS, Run};
+use super::{FirstTry, GET_UNITS, Run, request_id_key};
+use crate::rules::Read;
+
+/// What a run under a request id has seen of the tries at the other members of the groups that it writes.
+#[derive(Default, PartialEq)]
+pub(crate) struct Lookout {
+    /// Of the id, if the run has one. It is the same at every site, and in every release.
+    pub hash: Option<u64>,
+    /// Each of the id's keys with each such group, and the positions of the uses that were found there.
+    seen: Vec<(Bytes, OwnerId, Vec<Position>)>,
+}
+
+impl Lookout {
+    /// Whether the run would find other uses now, among those `rows`.
+    pub fn is_outdated<'a>(&self, rows: impl Fn() -> Run<'a>) -> bool {
+        self.seen.iter().any(|(id_key, group, seen)| {
+            let uses = rows().uses_among_rows_of(*group, id_key);
+            !uses.is_ok_and(|uses| uses.iter().map(|it| &it.1.position).eq(seen))
+        })
+    }
+}
 
 impl Run<'_> {
     /// The id with this key has a `record`, which was written at `position`.
@@ -28,20 +55,19 @@ impl Run<'_> {
 
     /// See [`Access::uses_elsewhere`].
     ///
-    /// Neither needs the read rule. A receipt comes with its rows, so a run that has seen a write of the first try finds it. And no
+    /// The look needs no read rule of its own. A receipt comes with its rows, so a run that has seen a write of the first try finds it. And no
     /// site is sent to an heir before that has all that was committed ahead of the fence.
     pub(super) fn find_uses_elsewhere(
         &mut self,
         id_key: &[u8],
         earlier: &[Fragment],
     ) -> Result<Vec<(SiteId, Trace)>, Stop> {
-        let (placement, frontier, site) = (self.rows.placement, self.frontier, self.site());
+        let (placement, site) = (self.rows.placement, self.site());
         let ids_of = |home: SiteId| Fragment::requests(placement.owner_of(home));
         let key_at = |home| ids_of(home).key(&id_key[Fragment::BYTES..]);
-        let is_foreign = |&home: &SiteId| placement.holding(site, ids_of(home)).is_none_or(|it| it.mode != Mode::Own);
         let mut uses = Vec::new();
-        let passing = placement.homes_written_by(site).filter(is_foreign);
-        for home in passing.filter(|&it| placement.receives(site, ids_of(it))) {
+        let passing = placement.homes_written_by(site).filter(|&it| self.is_foreign(it));
+        for home in Vec::from_iter(passing.filter(|&it| placement.receives(site, ids_of(it)))) {
             self.spend(GET_UNITS)?;
             let version = self.rows.get(&key_at(home), Position::MAX).map_err(|error| self.fail(error))?;
             let trace = |position, record| Trace { position, record, outline: Default::default(), fate: Fate::Kept };
@@ -55,15 +81,52 @@ impl Run<'_> {
         };
         let earlier = earlier.iter().copied().filter(|&it| self.view.context.holding(it).is_some());
         let read = self.reads.fragments().chain(earlier);
-        for owner in BTreeSet::from_iter(read.filter(may_be_written).map(|it| it.owner)) {
-            for home in placement.authors(owner).iter().copied().filter(is_foreign) {
-                for receipts in frontier.receipts_from(home).filter(|it| it.placed_as().1 == owner) {
-                    uses.extend(
-                        self.receipt_in(receipts, &key_at(home))?.map(|(at, it)| (home, it.trace(at, Fate::Kept))),
-                    );
-                }
+        let owners = BTreeSet::from_iter(read.filter(may_be_written).map(|it| it.owner));
+        let hash = *self.lookout.hash.get_or_insert_with(|| hash_of(&id_key[Fragment::BYTES..]));
+        for owner in owners {
+            let found = self.uses_among_rows_of(owner, id_key)?;
+            if placement.writers(owner).len() > 1 && self.writes.fragments().any(|it| it.owner == owner) {
+                let positions = found.iter().map(|it| it.1.position).collect();
+                self.lookout.seen.push((Bytes::copy_from_slice(id_key), owner, positions));
+                self.read_request_id_keys(owner, hash);
+            }
+            uses.extend(found);
+        }
+        Ok(uses)
+    }
+
+    /// One in each of the group's tables that it has read whole rows of, and so waits for in any case.
+    fn read_request_id_keys(&mut self, group: OwnerId, hash: u64) {
+        let read = self.reads.iter().filter(|it| it.summary.is_none()).map(|it| it.keys.fragment());
+        for fragment in BTreeSet::from_iter(read.filter(|it| it.owner == group)) {
+            request_id_key(self.rows.placement, fragment, hash)
+                .inspect(|it| self.reads.push(Read::whole(Keys::One(it))));
+        }
+    }
+
+    /// The tries that have written the rows of `owner` at sites that this one does not answer for.
+    fn uses_among_rows_of(&mut self, owner: OwnerId, id_key: &[u8]) -> Result<Vec<(SiteId, Trace)>, Stop> {
+        let (placement, frontier, mut uses) = (self.rows.placement, self.frontier, Vec::new());
+        for &home in placement.authors(owner) {
+            if !self.is_foreign(home) {
+                continue;
+            }
+            let id_key = Fragment::requests(placement.owner_of(home)).key(&id_key[Fragment::BYTES..]);
+            for receipts in frontier.receipts_from(home).filter(|it| it.placed_as().1 == owner) {
+                let found = self.receipt_in(receipts, &id_key)?.filter(|(_, it)| !it.has_written_nothing());
+                uses.extend(found.map(|(position, it)| (home, it.trace(position, Fate::Kept))));
             }
         }
         Ok(uses)
     }
+
+    fn is_foreign(&self, home: SiteId) -> bool {
+        let ids = Fragment::requests(self.placement().owner_of(home));
+        self.placement().holding(self.site(), ids).is_none_or(|it| it.mode != Mode::Own)
+    }
+}
+
+/// FNV-1a. Two ids with one hash only wait for each other.
+fn hash_of(id: &[u8]) -> u64 {
+    id.iter().fold(0xcbf2_9ce4_8422_2325, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3))
 }

@@ -22,7 +22,8 @@
 //!       └── Open <───┴──> Committed (it only read), RolledBack or Failed
 //! ```
 //!
-//! Under a request id, `MovingRequestId` comes before a commit at another site, and before one here if an earlier attempt went there.
+//! Under a request id, `MovingRequestId` comes before a commit at another site, before an answer here if an earlier attempt went there,
+//! and after another site has given the first attempt's answer.
 //!
 //! The retry of a block that has lost to a conflict begins in `Queueing`: see [`RetryHint`].
 //!
@@ -90,6 +91,7 @@ pub struct Transaction {
     request_id: Option<String>,
     /// The position of the latest run after which the leader was asked if the id is used.
     request_id_checked_for: Option<Position>,
+    request_id_findings: states::Findings,
     /// Whether a statement that can write has run, whatever came of it. This and the next two are its [`effects`].
     has_tried_to_write: bool,
     /// Whether its calls have written, notified, claimed or used FOR UPDATE, so that only a leader can commit it.
@@ -214,6 +216,7 @@ impl Transaction {
             program,
             request_id: None,
             request_id_checked_for: None,
+            request_id_findings: Default::default(),
             has_tried_to_write: false,
             has_written: false,
             has_been_fruitless: false,

@@ -93,6 +93,7 @@ impl Transaction {
             draft: _,
             rights: _,
             request_id_checked_for: _,
+            request_id_findings: _,
             memory: _,
             // Its lease ends with it. The copy keeps how it was asked for.
             remedy: _,

@@ -1,6 +1,7 @@
 //! The states that a transaction passes through while its calls are executed, and the transitions between them. The
 //! parent module has the diagram.
 
+mod checking;
 mod confirming;
 mod drawing;
 mod forwarding;
@@ -12,10 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, Stop, encoding};
 use tidemark_core::{Finished, Outcome, ReadRequest, Refusal, Request, RowUses, Wait};
-use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
+use tidemark_executor::{Answer, End, Program, Report, Statement, errors::is_accidental};
 use tidemark_sql::{Rights, Tag, Validation};
-use tidemark_value::{Result, SqlError, sqlstate};
+use tidemark_value::{Result, SqlError};
 
+use self::checking::CheckingRequestId;
+pub(super) use self::checking::Findings;
 pub use self::confirming::Confirming;
 pub use self::drawing::Drawing;
 use self::forwarding::AskingOwners;
@@ -30,12 +33,10 @@ use super::retry_hint::Remedy;
 use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transaction};
 use crate::job::{Attempt, Job, Progress};
 use crate::validation::Verdicts;
-use crate::{Submission, errors, request_for};
+use crate::{Submission, errors};
 
 /// A follower must be able to pass a program on in one message.
 const PROGRAM_BYTES_MAX: usize = 80 << 20;
-/// A read with a larger answer does not use its request id up: keeping the answer would cost more than reading again.
-const RECORDED_READ_BYTES_MAX: usize = 1 << 20;
 /// On a newer snapshot a statement may select other rows, as when many take "the next job". It queues this many times.
 const QUEUEINGS_MAX: u8 = 4;
 
@@ -60,14 +61,6 @@ pub struct Running(Execution);
 
 /// It names something that this node does not know. The node gets a moment to reach the present before that is believed.
 pub struct CatchingUp(Execution);
-
-/// It has run on this node. Only the leader knows whether its request id has been used, and only it can use the id up.
-pub struct CheckingRequestId {
-    execution: Execution,
-    /// None for a transaction that is repeating, and so does not run.
-    run: Option<Result<FinishedRun, Cause>>,
-    program: Program,
-}
 
 /// It has selected rows FOR UPDATE and stays open, or it retries a transaction that lost. So it waits at the leader behind
 /// others that want the same rows, unless its node knows that there are none.
@@ -248,64 +241,6 @@ impl CatchingUp {
     }
 }
 
-impl CheckingRequestId {
-    /// The request had no calls, so whatever became of it, the transaction has written nothing.
-    pub fn resume(self, submission: Submission) -> State {
-        let Self { mut execution, run, program } = self;
-        let report =
-            if let Outcome::Finished(it) = &submission.outcome { encoding::decode(&it.answer).ok() } else { None };
-        if let Some(Report { referral: Some(standing), .. }) = report {
-            return execution.withdraw(*standing, Some((run, program)));
-        }
-        let lock_error = if let Some(Err(Cause::Error(error))) = &run { Some(error.clone()) } else { None };
-        let is_done = matches!(&run, Some(Ok(run)) if matches!(run.report.end, End::Done));
-        let proceed = |execution: Execution| match run {
-            Some(Ok(run)) => execution.await_window(run),
-            Some(Err(cause)) => State::Concluded(Conclusion::Failed(None, cause)),
-            None => State::failed(SqlError::new(
-                sqlstate::SERIALIZATION_FAILURE,
-                "the rest of this request's first answer is gone",
-            )),
-        };
-        // Its client takes a write that has changed nothing for the request's outcome, and another attempt may have another.
-        let commits_write = execution.ending == Ending::Commit
-            && is_done
-            && execution.transaction.has_tried_to_write
-            && !execution.transaction.is_read_only();
-        let refusal = match submission.outcome {
-            Outcome::Finished(finished) => match report {
-                Some(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
-                    return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
-                }
-                Some(Report { end: End::Failed(error), .. })
-                    if [sqlstate::REQUEST_IN_DOUBT, sqlstate::STATEMENT_COMPLETION_UNKNOWN].contains(&error.code) =>
-                {
-                    return State::failed(error);
-                }
-                // A repeat is to take a lock that the first attempt took.
-                Some(Report { end: End::NeedsValues(shortfalls), .. }) => {
-                    execution.transaction.is_repeating = true;
-                    return execution.draw(shortfalls);
-                }
-                _ => return proceed(execution),
-            },
-            _ if execution.is_recorded_elsewhere => return State::Concluded(Conclusion::InDoubt),
-            _ if lock_error.as_ref().is_some_and(outranks_refusal) => return proceed(execution),
-            _ if submission.was_cancelled => return State::failed(errors::cancelled()),
-            Outcome::Refused(refusal) => refusal,
-            Outcome::Unknown if commits_write => return State::Concluded(Conclusion::InDoubt),
-            Outcome::Unknown => Refusal::Unreachable(execution.transaction.location.site),
-        };
-        // A block that may go on to write must not be shown the effects of its own first attempt as if they were
-        // another's. A transaction that only reads has no effects, and reads go on while the leader is out of reach.
-        let may_write = execution.ending == Ending::StayOpen && !execution.transaction.is_read_only();
-        match may_write || commits_write || lock_error.is_some() || execution.transaction.is_repeating {
-            true => State::refused(refusal),
-            false => proceed(execution),
-        }
-    }
-}
-
 impl Queueing {
     /// All the rows that the transaction wants, those of its earlier statements included.
     pub fn rows(&self) -> Vec<Bytes> {
@@ -337,14 +272,16 @@ impl Queueing {
                 };
                 // Its first query must not wait for the clock that its lease stops.
                 let freshness = transaction.freshness_at_leader();
-                Request { is_retry: true, lease: Some(it.lease), uses, freshness, ..request_for(&it.program) }
+                let request = self.execution.request_with_fences_for_id(&it.program);
+                Request { is_retry: true, lease: Some(it.lease), uses, freshness, ..request }
             }
             None => {
                 // With what the client has seen, so that the leader can tell if the block has lost already.
                 let calls = transaction.is_short().then(|| transaction.program.calls.clone());
                 let program = calls.map_or_else(Program::empty, |calls| transaction.program.with_calls(calls));
                 let confirmed = transaction.confirmed_by_window();
-                Request { is_retry: self.is_for_next_transaction(), confirmed, ..request_for(&program) }
+                let request = self.execution.request_with_fences_for_id(&program);
+                Request { is_retry: self.is_for_next_transaction(), confirmed, ..request }
             }
         }
     }
@@ -501,7 +438,7 @@ impl Execution {
         if self.lacks_referral() {
             return self.refer();
         }
-        let request_id = self.request_id().map(|it| it.referring(self.referrals.for_run_at(forward_to)));
+        let request_id = self.request_id().map(|it| it.referring(self.referring_for_run_at(forward_to)));
         let is_under_way = self.transaction.has_answered();
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
@@ -534,40 +471,6 @@ impl Execution {
         State::AtLeader(AtLeader(Self { was_sent: true, ..self }), request)
     }
 
-    /// After a run on this node, the leader is asked about the request id before the client's first answer under it, and to use
-    /// the id up if the transaction commits without having written. The calls are never sent.
-    ///
-    /// It is asked again whenever the snapshot has moved on, since an attempt that overlaps this one may have committed in between.
-    fn check_request_id(mut self, run: FinishedRun, rights: Rights) -> State {
-        self.rights = rights;
-        self.transaction.has_tried_to_write |=
-            self.is_fruitless_write || run.report.answers.iter().any(|answer| answer.can_write);
-        let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
-        let position = Some(run.receipt.position);
-        // A reader has no effects to repeat, and may not fill the disk with ids.
-        let is_due = rights.may_write() && (commits || self.transaction.request_id_checked_for < position);
-        let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.await_window(run) };
-        let request_id = request_id.having_read(self.transaction.copies_relied_on().filter(|_| commits).collect());
-        self.transaction.request_id_checked_for = position;
-        let answers = &run.report.answers;
-        let mut program = self.transaction.program.with_calls(Vec::new());
-        let early = &self.transaction.early_answers;
-        let bytes = early.bytes() + answers.iter().map(Answer::bytes_to_record).sum::<usize>();
-        program.commit = commits && bytes <= RECORDED_READ_BYTES_MAX && !early.has_overflowed();
-        program.request_id = Some(Box::new(match program.commit {
-            true => request_id.after(early.clone()).for_read(run.receipt.position, run.receipt.lag, answers),
-            false => request_id,
-        }));
-        self.ask_sites_about_request_id(Some(Ok(run)), program)
-    }
-
-    /// For a transaction that cannot run. The program has no calls, and does not commit.
-    fn ask_if_repeat(self, cause: Option<Cause>) -> State {
-        let mut program = self.transaction.program.with_calls(Vec::new());
-        program.request_id = self.request_id().map(Box::new);
-        self.ask_sites_about_request_id(cause.map(Err), program)
-    }
-
     fn draw(mut self, shortfalls: Shortfalls) -> State {
         match shortfalls.first().filter(|(_, it)| it.lacks_claims) {
             Some((_, it)) if !it.lacks_values() => return self.send_to_leader(),
@@ -577,24 +480,6 @@ impl Execution {
         }
         let demands = self.transaction.demands(&shortfalls);
         State::Drawing(Box::new(Drawing { execution: self, shortfalls, demands }))
-    }
-
-    fn request_id(&self) -> Option<RequestId> {
-        let Transaction { request_id, program, calls_before_block, answered, .. } = &*self.transaction;
-        let id = RequestId::new(
-            request_id.clone()?,
-            &program.calls,
-            &self.transaction.calls_in_force(),
-            *calls_before_block,
-            &self.transaction.dropped_calls,
-        );
-        let id = id.whole_if(self.ending == Ending::Commit);
-        Some(match self.ending {
-            Ending::Rollback => id,
-            _ if !self.is_block => id.with_answers(*answered),
-            _ if program.calls.iter().all(super::is_same_without_begin) => id.leaving_short_answers(*answered),
-            _ => id,
-        })
     }
 
     /// Queues for the rows that a run on this node wants, unless it has done so already.
@@ -674,7 +559,8 @@ impl Execution {
 
     /// Acts on the report of a run, from this node or from the leader.
     fn conclude(mut self, FinishedRun { report, mut receipt }: FinishedRun) -> State {
-        let Report { mut answers, end, last_values, unused_locks, guesses, taken, .. } = report;
+        let Report { mut answers, end, last_values, unused_locks, guesses, taken, only_begins_alike, .. } = report;
+        let is_unlike_first = self.ends_unlike_first();
         let transaction = &mut *self.transaction;
         let mut max_lag = transaction.demands.read.freshness.max_lag;
         if let End::Repeat(_, Some(lag_micros)) = end {
@@ -717,7 +603,7 @@ impl Execution {
                 Some(transaction.answer_changed(call, &reads))
             }
             // Under a savepoint it stays open, and the first attempt may have gone on from the same failure.
-            End::Repeat(position, _) if self.ending == Ending::Rollback && transaction.ends_unlike_first => {
+            End::Repeat(position, _) if is_unlike_first => {
                 answers.clear();
                 Some(Cause::Error(errors::request_id_taken(position)))
             }
@@ -733,9 +619,9 @@ impl Execution {
                     // Only a block is promised `55T05` before it has shown all its calls.
                     let lacks_lock = transaction.lacks_lock(std::mem::take(&mut answers).len());
                     Some(match self.ending {
-                        Ending::Commit => Cause::AlreadyCommitted(position),
+                        Ending::Commit if only_begins_alike.is_none() => Cause::AlreadyCommitted(position),
                         Ending::StayOpen if !self.is_block => Cause::Error(errors::may_be_repeat(position, lacks_lock)),
-                        Ending::StayOpen | Ending::Rollback => Cause::RequestIdUsed(position),
+                        _ => Cause::RequestIdUsed(position),
                     })
                 }
             }
@@ -757,9 +643,4 @@ impl Execution {
             }
         })
     }
-}
-
-/// Whether this error from a wait for a lock stands even if the leader cannot say that the request id is unused.
-fn outranks_refusal(error: &SqlError) -> bool {
-    [sqlstate::STATEMENT_COMPLETION_UNKNOWN, sqlstate::QUERY_CANCELED].contains(&error.code)
 }

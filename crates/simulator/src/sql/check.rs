@@ -168,22 +168,10 @@ impl Check<'_> {
                 is_repeat && request.style.is_block && receipt.is_some_and(|at| message.contains(&at.to_string()))
             }
             "55T05" => is_repeat && request.style.is_block,
-            "55T06" => request.request_id.is_some_and(|it| it != number) || self.overlaps_other_values(number, attempt),
+            "55T06" => request.request_id.is_some_and(|owner| owner != number),
             "57014" if message.contains("user request") => attempt.was_cancelled,
             _ => REFUSALS.contains(&code),
         }
-    }
-
-    /// Whether an earlier attempt has committed since this one began, and the two have written back different numbers.
-    fn overlaps_other_values(&self, number: usize, attempt: &Attempt) -> bool {
-        let request = &self.requests[number];
-        let differs = |earlier: &Attempt| {
-            let mut shown = request.statements.iter().skip(1).zip(earlier.answers.iter().zip(&attempt.answers));
-            shown.any(|(next, (one, other))| matches!(next, Statement::WriteBack(..)) && one != other)
-        };
-        let mut earlier = request.attempts.iter().take_while(|it| !std::ptr::eq(*it, attempt));
-        self.receipts.get(&number).is_some_and(|&at| at > attempt.site_had_acknowledged)
-            && earlier.any(|it| it.told.is_unknown() && differs(it))
     }
 
     /// A block or an old view cannot go on reading all that its site held, once one of those copies has been dropped.

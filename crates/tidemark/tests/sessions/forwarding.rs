@@ -304,8 +304,8 @@ fn a_request_id_is_kept_at_the_owner_also_for_a_repeat_that_finds_the_voyage_sol
     assert_eq!(wire.value(look), "1");
     wire.check("UPDATE sailings SET free = 0 WHERE port = 'A' AND voyage = 2", "UPDATE 1; open");
     wire.check("COMMIT", "COMMIT; idle");
-    assert_eq!(wire.value(look), "0");
-    wire.check("COMMIT", "!55T05; idle");
+    wire.check(look, "BEGIN; SET; !55T05; failed");
+    wire.check("ROLLBACK", "ROLLBACK; idle");
     assert_eq!(latest(&mut at_a, BOOKINGS), "1");
 
     cluster.run("fault partition B rest");

@@ -29,8 +29,28 @@ fn a_block_is_a_repeat_for_as_long_as_its_statements_are_the_same() {
     wire.check(&block("SELECT 1"), "SET; BEGIN; !55T05; idle");
     wire.check(&block("SELECT 2"), "SET; BEGIN; !55T06; idle");
     wire.check(&format!("{NAME}; BEGIN; {TAKE}"), "SET; BEGIN; !55T05; failed");
-    other.check("COMMIT", "!55T06; idle");
+    // It has been shown an answer, so only its first query is sure to be the same at every attempt.
+    other.check("COMMIT", "!55T05; idle");
     assert_eq!(other.value(FREE), "9");
+}
+
+#[test]
+fn an_overlapping_attempt_that_has_been_shown_answers_is_known_by_its_first_query() {
+    let (_cluster, mut wire, mut other) = start();
+    for (id, (first, rest, told)) in [
+        (TAKE, "SELECT 2; COMMIT", "!55T05; idle"),
+        (TAKE, "SELECT 1; COMMIT", "!55T05; idle"),
+        ("UPDATE stock SET free = free", "SELECT 1; COMMIT", "!55T06; idle"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let begin = format!("BEGIN; SET LOCAL tidemark.request_id = '{id}'");
+        assert!(other.query(&format!("{begin}; {first}")).replies().ends_with("open"));
+        assert!(wire.query(&format!("{begin}; {TAKE}; SELECT 1; COMMIT")).replies().ends_with("COMMIT; idle"));
+        other.check(rest, told);
+    }
+    assert_eq!(other.value(FREE), "7");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
 use crate::rules::Read;
 use crate::rules::fresh::{Knowledge, covered_after, fresh_rule};
-use crate::run::{Ran, is_deletions_key};
+use crate::run::{Ran, is_rowless_key};
 use crate::site::SchemaState;
 
 #[derive(Default)]
@@ -260,12 +260,12 @@ fn is_confirmed(it: &Transaction, fragment: Fragment, summary: Option<&Summary>)
 }
 
 /// No other site can have a later version of a row that a run writes, since that would have had to read this one.
-/// A deletion at a later position has no bearing on a new row's number.
+/// A deletion at a later position has no bearing on a new row's number, and a later try under its request id will find this one.
 /// A block that lost at a `FOR UPDATE` had not come to its writes yet.
 fn is_written(it: &Transaction, ran: &Ran, keys: Keys) -> bool {
     let Keys::One(key) = keys else { return false };
     let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
-    ran.writes.get(key).is_some() || is_deletions_key(key) || rehearsed.any(|row| row == key)
+    ran.writes.get(key).is_some() || is_rowless_key(key) || rehearsed.any(|row| row == key)
 }
 
 /// The tick of the last write to any of `keys` up to the tick `through`, if the copy is complete that far and can tell.

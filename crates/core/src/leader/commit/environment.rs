@@ -84,6 +84,11 @@ impl Environment<'_> {
         Arrival { moment: it.received, tick, clock: it.clock_at_receipt }
     }
 
+    /// Whether another member's try under the request id of a write to a group has arrived since the run looked for one.
+    pub fn has_news_of_request_id(&self, ran: &crate::run::Ran) -> bool {
+        ran.lookout.is_outdated(|| rows_at(self.now, self.view, self.pending, Position::MAX))
+    }
+
     /// Those of `peers` for which a write needs proof of contact: all but the suspended ones that it asks nothing of.
     pub fn unsuspended(&self, mut peers: Sites, must_grant: impl Fn(tidemark_base::SiteId) -> bool) -> Sites {
         peers.retain(|&mut peer| !self.pending.frontier.suspended.contains(&peer) || must_grant(peer));

@@ -7,7 +7,7 @@ use tidemark_wire::promises::Sites;
 
 use crate::context::Context;
 use crate::rules::Written;
-use crate::run::{Ran, deletions_key};
+use crate::run::{Ran, deletions_key, request_id_key};
 
 /// A transaction that writes more rows than this fences ranges instead.
 const ROW_SPANS_MAX: usize = 16;
@@ -25,8 +25,8 @@ pub(in crate::leader) struct Needs {
     pub peers: Sites,
     /// The keys and ranges that need no fence, but an intent. See [`Self::add_carried`].
     pub unfenced: (Vec<Bytes>, Vec<Span>),
-    /// The [`deletions_key`]s that its fence must cover too. Any number of this site's fences may have the same one.
-    pub deletions: Vec<Bytes>,
+    /// The [`deletions_key`]s and [`request_id_key`]s that its fence must cover too. Any number of this site's fences may have the same one.
+    pub rowless: Vec<Bytes>,
 }
 
 impl Needs {
@@ -52,9 +52,12 @@ impl Needs {
     }
 
     /// A last try may delete what its rehearsal has only locked.
-    pub fn add_deletions(&mut self, context: &Context, ran: &Ran, is_last_try: bool) {
+    pub fn add_rowless(&mut self, context: &Context, ran: &Ran, is_last_try: bool) {
         let fragments = self.fragments.iter().filter(|fragment| is_last_try || ran.deleted_from.contains(fragment));
-        self.deletions = fragments.filter_map(|&fragment| deletions_key(context.placement(), fragment)).collect();
+        self.rowless = fragments.filter_map(|&fragment| deletions_key(context.placement(), fragment)).collect();
+        if let Some(hash) = ran.lookout.hash {
+            self.rowless.extend(self.fragments.iter().filter_map(|&it| request_id_key(context.placement(), it, hash)));
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -64,7 +67,7 @@ impl Needs {
     /// All that needs a fence.
     pub fn written(&self) -> impl Iterator<Item = Keys<'_>> {
         let ranges = self.ranges.iter().map(|range| Keys::Span(&range.start, &range.end));
-        self.keys.iter().chain(&self.deletions).map(|key| Keys::One(key)).chain(ranges)
+        self.keys.iter().chain(&self.rowless).map(|key| Keys::One(key)).chain(ranges)
     }
 
     /// All the writes, as the write rule takes them.
@@ -95,7 +98,7 @@ impl Needs {
             }
         }
         spans.extend(self.ranges.iter().map(|it| if wrong_guesses < 2 { it.clone() } else { it.fragment().span() }));
-        for key in &self.deletions {
+        for key in &self.rowless {
             if !spans.iter().any(|span| span.contains(key)) {
                 spans.push(Span::prefix(key));
             }

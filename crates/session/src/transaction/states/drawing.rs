@@ -7,7 +7,8 @@ use tidemark_sql::advisory::LockCall;
 use tidemark_sql::{Demand, LastValues};
 use tidemark_value::{SqlError, sqlstate};
 
-use super::{Execution, Running, State, outranks_refusal};
+use super::checking::outranks_refusal;
+use super::{Execution, Running, State};
 use crate::locks::{Held, LockDemand, LockResult};
 use crate::sequences::Drawn;
 use crate::transaction::drawing::Shortfalls;

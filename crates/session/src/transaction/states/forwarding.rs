@@ -4,9 +4,11 @@ use tidemark_base::{Fragment, OwnerId, SiteId, Stop, encoding};
 use tidemark_core::{Outcome, Refusal, Request};
 use tidemark_executor::{Call, DroppedCalls, End, Program, Report, RequestId};
 use tidemark_sql::advisory::LockCall;
+use tidemark_sql::setting::{WRITE_OWNERS, changed};
 use tidemark_sql::{Demand, Rights, Shortfall};
+use tidemark_value::SqlError;
 
-use super::{CheckingRequestId, Drawing, Execution, FinishedRun, Running, State};
+use super::{Drawing, Execution, FinishedRun, Running, State};
 use crate::transaction::{Cause, Conclusion, Ending, Receipt};
 use crate::{Submission, errors, request_for};
 
@@ -19,6 +21,10 @@ pub struct AskingOwners {
     lookup: Program,
     /// The last is being asked. Each has whether it is to use the id up.
     questions: Vec<(SiteId, bool)>,
+    /// The answer of an attempt that wrote nothing, which that site has given. Another may still have that of one which did.
+    empty_answer: Option<(SiteId, FinishedRun)>,
+    /// Set if its own site has seen the first attempt in a copy. It is the answer unless an owner has a better one.
+    refusal: Option<SqlError>,
 }
 
 impl Execution {
@@ -122,8 +128,11 @@ impl Execution {
     ) -> State {
         let transaction = &*self.transaction;
         let is_outcome = self.is_fruitless_write || self.ending == Ending::Commit && self.is_block;
+        let is_part = |call: &Call| changed(call.settings.as_deref(), WRITE_OWNERS).is_some();
         let sites = match transaction.route.site() {
             Some(site) => vec![site],
+            // The parts of `tidemark each` have one id, and each is for its own site's rows.
+            None if transaction.program.calls.iter().any(is_part) => Vec::new(),
             None if !self.other_destinations.is_empty() => std::mem::take(&mut self.other_destinations),
             None if is_outcome && !transaction.has_written() && !transaction.is_read_only() => {
                 transaction.destinations_of_reads()
@@ -135,21 +144,28 @@ impl Execution {
         let recorded = sites.iter().filter(|_| records).map(|&site| (site, true));
         let looked_up = if records { others } else { &sites[..] }.iter().map(|&site| (site, false));
         let questions = recorded.chain(looked_up).collect();
-        let lookup =
-            Program { request_id: self.request_id_to_look_up().map(Box::new), ..program.with_calls(Vec::new()) };
-        State::AskingOwners(Box::new(AskingOwners { execution: self, run, program, lookup, questions }))
+        self.ask_owners(questions, run, program, None)
     }
 
-    pub(super) fn ask_leader_about_request_id(
+    /// Its own site has given this `refusal`, having seen that the request has run at those `homes`.
+    pub(super) fn ask_for_first_answer(self, homes: &[SiteId], refusal: SqlError, program: Program) -> State {
+        let Some(sites) = self.sites_to_ask(homes).filter(|sites| !sites.is_empty()) else {
+            return State::failed(refusal);
+        };
+        self.ask_owners(sites.into_iter().map(|site| (site, false)).collect(), None, program, Some(refusal))
+    }
+
+    fn ask_owners(
         self,
+        questions: Vec<(SiteId, bool)>,
         run: Option<Result<FinishedRun, Cause>>,
-        mut program: Program,
+        program: Program,
+        refusal: Option<SqlError>,
     ) -> State {
-        if let Some(referring) = self.referrals.for_run_at(None) {
-            program.request_id = program.request_id.map(|id| Box::new(id.referring(Some(referring))));
-        }
-        let request = Request { awaits_standby: self.transaction.demands.awaits_standby, ..request_for(&program) };
-        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run, program }), Box::new(request))
+        let lookup =
+            Program { request_id: self.request_id_to_look_up().map(Box::new), ..program.with_calls(Vec::new()) };
+        let asking = AskingOwners { execution: self, run, program, lookup, questions, empty_answer: None, refusal };
+        State::AskingOwners(Box::new(asking))
     }
 
     /// A block that has been shown its first attempt's effects has gone on otherwise than that. Only its first query is sure to be the same.
@@ -185,6 +201,7 @@ impl AskingOwners {
         let (site, records) = self.question();
         let finished = match submission.outcome {
             Outcome::Finished(finished) => finished,
+            _ if let Some(refusal) = self.refusal => return State::failed(refusal),
             _ if self.execution.is_recorded_elsewhere => return State::Concluded(Conclusion::InDoubt),
             Outcome::Unknown if records => return State::Concluded(Conclusion::InDoubt),
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
@@ -195,7 +212,11 @@ impl AskingOwners {
         };
         let is_away = self.execution.transaction.route.away.is_some();
         match encoding::decode::<Report>(&finished.answer) {
-            Ok(Report { end: End::Done, .. }) => self.execution.is_recorded_elsewhere |= records,
+            Ok(Report { end: End::Done, .. }) if !records => {}
+            Ok(Report { end: End::Done, .. }) => match self.execution.lack_of_standby(Some(site), &finished) {
+                Some(error) => return State::failed(error),
+                None => self.execution.note_recorded_at(site),
+            },
             // No attempt of this role can have run there.
             Ok(Report { end: End::Failed(error), .. })
                 if error.code == tidemark_value::sqlstate::INSUFFICIENT_PRIVILEGE && !is_away => {}
@@ -212,16 +233,24 @@ impl AskingOwners {
             Ok(report) => {
                 let mut receipt = Receipt::of_leader(finished);
                 receipt.note_ran_at(site);
-                self.execution.transaction.note_repeat_at(site);
-                self.execution.transaction.is_repeating |= matches!(report.end, End::NeedsValues(_));
-                return self.execution.conclude_from(site, FinishedRun { report, receipt });
+                let run = FinishedRun { report, receipt };
+                // Only the record of an attempt that wrote nothing has a lag.
+                if !matches!(run.report.end, End::Repeat(_, Some(_))) {
+                    return self.execution.conclude_repeat(Some(site), run);
+                }
+                self.execution.is_recorded_elsewhere = true;
+                self.empty_answer.get_or_insert((site, run));
             }
             Err(_) => return State::failed(errors::internal("the owner's answer cannot be read")),
         }
         self.questions.pop();
-        match self.questions.is_empty() {
-            true => self.execution.ask_leader_about_request_id(self.run, self.program),
-            false => State::AskingOwners(self),
+        if !self.questions.is_empty() {
+            return State::AskingOwners(self);
+        }
+        match (self.empty_answer, self.refusal) {
+            (Some((site, run)), _) => self.execution.conclude_repeat(Some(site), run),
+            (None, Some(refusal)) => State::failed(refusal),
+            (None, None) => self.execution.ask_leader_about_request_id(self.run, self.program),
         }
     }
 

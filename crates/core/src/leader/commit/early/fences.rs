@@ -22,7 +22,7 @@ use crate::leader::commit::waiting::{Blocker, Waiting};
 use crate::leader::contacts::Contacts;
 use crate::leader::pending::Pending;
 use crate::rules::{Covered, HeldFence, write_rule};
-use crate::run::is_deletions_key;
+use crate::run::is_rowless_key;
 use crate::site::Frontier;
 
 pub(in crate::leader) struct Fences {
@@ -217,7 +217,7 @@ impl Fences {
             if let Some(span) = spans.iter().find(|span| self.taken.contains_key(&span.start)) {
                 return Some(Blocker::Row(span.start.clone()));
             }
-            let rows = spans.iter().filter(|span| !is_deletions_key(&span.start));
+            let rows = spans.iter().filter(|span| !is_rowless_key(&span.start));
             self.taken.extend(rows.map(|span| (span.start.clone(), fence)));
         }
         self.ask(fence, spans.into(), needs.peers.clone(), None, pending);

@@ -75,7 +75,7 @@ impl EarlyLane {
         };
         let (keys, ranges) = (|| ran.writes.keys().chain(queued), if whole.is_empty() { ranges } else { &whole });
         let mut needs = Needs::of(&self.context, keys(), ranges);
-        needs.add_deletions(&self.context, ran, it.is_last_try());
+        needs.add_rowless(&self.context, ran, it.is_last_try());
         if env.pending.frontier.own.panel.is_some() {
             needs.add_carried(&self.context, keys(), ranges);
         }

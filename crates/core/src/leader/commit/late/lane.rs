@@ -114,7 +114,7 @@ impl LateLane {
             &whole,
             it.is_last_try(),
         );
-        needs.fenced.add_deletions(&self.context, ran, it.is_last_try());
+        needs.fenced.add_rowless(&self.context, ran, it.is_last_try());
         if needs.writes_early
             && !needs.writes_late
             && !it.has_left_early

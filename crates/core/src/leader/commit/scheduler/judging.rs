@@ -35,7 +35,7 @@ impl Scheduler {
         {
             return Decision::End(Outcome::Refused(Refusal::Stopped(stop.clone())));
         }
-        if SchemaQueue::is_outdated(env, it, &ran) {
+        if SchemaQueue::is_outdated(env, it, &ran) || env.has_news_of_request_id(&ran) {
             self.execution.long.forget(id);
             self.stager.discard(id, env.pending);
             it.last_run = LastRun::default();
