@@ -195,6 +195,12 @@ impl Transaction {
         self.restart_from(position);
     }
 
+    /// The rows for which it has left, if it has only read there and now changes the schema. It has belonged at its own site after all.
+    pub(super) fn misleading_read(&self) -> Option<Fragment> {
+        let read = self.route.away?.only_to_read.filter(|_| !self.has_written)?;
+        self.unanswered().iter().any(|call| call.statement.changes_schema()).then_some(read)
+    }
+
     /// Whether its COMMIT has gone away only to have its reads checked, and so has no outcome to be in doubt about.
     pub(super) fn is_away_to_read(&self) -> bool {
         let has_effects = self.has_tried_to_write || self.has_written || self.request_id.is_some();

@@ -430,6 +430,9 @@ impl Execution {
                 or a change of the schema has failed on the rows of some site";
             return State::failed(SqlError::unsupported(what, "Try that in a transaction of its own."));
         }
+        if let Some(rows) = self.transaction.misleading_read() {
+            return State::refused(Refusal::Stopped(Stop::NotHeld(rows)));
+        }
         let (forward_to, freshness) = (self.transaction.route.site(), self.transaction.freshness_to_send());
         let Program { lock_holder, locks_kept_at, .. } = self.transaction.program;
         if let Some(site) = forward_to.filter(|_| lock_holder.is_some() && locks_kept_at != forward_to) {

@@ -163,6 +163,10 @@ fn nothing_is_forwarded_without_the_owners_word_nor_for_two_sites_nor_to_change_
         wire.check(second, "!42501; failed");
         wire.check("COMMIT", "ROLLBACK; idle");
     }
+    // It has written nothing at A, so what stands in its way is the read.
+    assert_eq!(wire.value(&format!("BEGIN; {BOOKINGS}")), "0");
+    wire.check("CREATE TABLE more (id integer)", "!55T03; failed");
+    wire.check("COMMIT", "ROLLBACK; idle");
     assert_eq!(latest(&mut at_a, "SELECT count(*) FROM customers"), "0");
     assert_eq!(wire.value("SELECT count(*) FROM bookings WHERE port = 'B'"), "0");
 
