@@ -704,7 +704,7 @@ pub fn sent_digest<'a>(parameters: impl Iterator<Item = (u32, bool, Option<&'a [
 }
 
 pub fn footprint(rows: &[Vec<Value>]) -> usize {
-    size_of_val(rows) + rows.iter().flatten().map(Value::footprint).sum::<usize>()
+    size_of_val(rows) + rows.iter().flatten().map(Value::weight).sum::<usize>()
 }
 
 pub(crate) fn digest(value: &impl Encodable) -> Digest {

@@ -125,8 +125,8 @@ impl fmt::Debug for Spool {
     }
 }
 
-/// The memory that a collected row takes.
+/// The memory that a collected row takes, here or once it is sent.
 #[inline]
 pub fn row_bytes(row: &[Value]) -> usize {
-    size_of::<Vec<Value>>() + row.iter().map(Value::footprint).sum::<usize>()
+    size_of::<Vec<Value>>() + row.iter().map(Value::weight).sum::<usize>()
 }

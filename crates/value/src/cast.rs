@@ -1,7 +1,7 @@
 //! Conversions between types, and where each may happen unasked.
 
 use crate::time::DAY;
-use crate::value::{check_size, unpadded};
+use crate::value::unpadded;
 use crate::work::{self, Rate};
 use crate::{Interval, Numeric, Result, SqlError, Type, Value, Zone, array, json, sqlstate, wire};
 
@@ -239,9 +239,7 @@ fn through_text(value: &Value, to: Type) -> Result<Value> {
     if let Ok(text) = value.str() {
         return wire::read_text(to, text);
     }
-    let text = value.to_string();
-    check_size(text.len())?;
-    wire::read_text(to, &text)
+    wire::read_text(to, &wire::text_of(value)?)
 }
 
 /// With six digits, where a `double precision` gives fifteen.

@@ -89,7 +89,7 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         // No key has one, but rows are grouped by this too.
         Value::Record(record) => {
             out.push(JSON);
-            record.values.iter().for_each(|value| encode(value, out));
+            record.fields().for_each(|value| encode(value, out));
             out.push(END);
         }
         Value::Padded(text) => terminated(PADDED, unpadded(text).as_bytes(), out),

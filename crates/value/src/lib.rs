@@ -30,6 +30,7 @@ mod record;
 mod regex;
 mod resolve;
 pub mod row;
+mod size;
 pub mod sqlstate;
 mod time;
 mod types;
@@ -47,7 +48,7 @@ pub use inet::Inet;
 pub use modifier::Modifier;
 pub use numeric::Numeric;
 pub use ordered_set::OrderedSet;
-pub use record::{Field, Record, Shape};
+pub use record::{Field, ROW_BYTES_MAX, Record, Shape};
 pub use resolve::{
     Body, BuiltinForm, Function, Volatility, builtin_forms, choose_user_function, is_function, is_set_function,
     parameter_names, resolve_function, resolve_operator,

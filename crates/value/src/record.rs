@@ -2,14 +2,18 @@
 
 use std::sync::{Arc, LazyLock};
 
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Encode, Encoder, encode};
 
 use crate::value::check_size;
-use crate::work::Rate;
+use crate::work::{self, Rate};
 use crate::{Cast, CastContext, Function, Modifier, Result, SqlError, Type, Value, cbor, sqlstate};
 
 /// Each level doubles the quotes in a row's text, and takes stack.
 pub(crate) const DEPTH_MAX: usize = 8;
+
+/// What the values of a table's row may take, and so those of a variable that is set field by field.
+pub const ROW_BYTES_MAX: usize = 70 << 20;
+const PART_NANOSECONDS: usize = 4;
 
 pub type Shape = Arc<Vec<Field>>;
 
@@ -23,11 +27,12 @@ pub struct Field {
     pub modifier: Modifier,
 }
 
-#[derive(Clone, Debug, Encode, Decode)]
+#[derive(Clone, Debug, Decode)]
 pub struct Record {
     /// Empty in a value that has been read from the store, until its type [revives](Type::revive) it.
-    #[cbor(n(0), encode_with = "cbor::encode_shared", decode_with = "cbor::decode_shared")]
+    #[cbor(n(0), decode_with = "cbor::decode_shared")]
     pub shape: Shape,
+    /// One that was stored before its type gained fields lacks those, and they are NULL. See [`Self::fields`].
     #[n(1)]
     pub values: Vec<Value>,
 }
@@ -35,12 +40,36 @@ pub struct Record {
 impl Record {
     pub fn build(shape: Shape, values: Vec<Value>) -> Result<Value> {
         let record = Value::Record(Arc::new(Self { shape, values }));
-        match depth(&record) {
-            ..=1 => check_size(record.footprint())?,
-            depth @ ..=DEPTH_MAX => check_size(record.footprint() << (depth - 1))?,
-            _ => return Err(too_deep()),
+        if depth(&record) > DEPTH_MAX {
+            return Err(too_deep());
         }
-        Ok(record)
+        check_size(record.footprint()).map(|()| record)
+    }
+
+    /// How many fields it has.
+    pub fn width(&self) -> usize {
+        self.shape.len().max(self.values.len())
+    }
+
+    /// How many of those are not in `values`.
+    pub(crate) fn absent(&self) -> usize {
+        self.width() - self.values.len()
+    }
+
+    /// The value of each field.
+    pub fn fields(&self) -> impl Iterator<Item = &Value> {
+        self.values.iter().chain(std::iter::repeat_n(&Value::Null, self.absent()))
+    }
+
+    /// The same without the NULLs at the end, so equal rows give the same.
+    pub(crate) fn significant(&self) -> &[Value] {
+        &self.values[..self.values.iter().rposition(|it| !it.is_null()).map_or(0, |last| last + 1)]
+    }
+
+    /// It checks no limit. See [`Self::set_field`].
+    pub fn field_mut(&mut self, at: usize) -> &mut Value {
+        self.values.resize(self.width(), Value::Null);
+        &mut self.values[at]
     }
 
     pub fn of_nulls(shape: &Shape) -> Value {
@@ -57,16 +86,27 @@ impl Record {
         if depth(&value) >= DEPTH_MAX {
             return Err(too_deep());
         }
-        if !matches!(row, Value::Record(record) if record.shape == *shape) {
-            let old = if let Value::Record(old) = row { Some(old) } else { None };
-            let kept = |field: &Field| {
-                Some(old.as_ref()?.values.get(old.as_ref()?.shape.iter().position(|it| it == field)?)?.clone())
-            };
+        let reshaped = (!matches!(row, Value::Record(record) if record.shape == *shape)).then(|| {
+            let old = if let Value::Record(old) = &*row { Some(old) } else { None };
+            let kept = |field: &Field| Some(old?.values.get(old?.shape.iter().position(|it| it == field)?)?.clone());
             let values = shape.iter().map(|field| kept(field).unwrap_or_default()).collect();
-            *row = Value::Record(Arc::new(Self { shape: shape.clone(), values }));
+            Value::Record(Arc::new(Self { shape: shape.clone(), values }))
+        });
+        // A variable may hold a table's row, so it has the limit of one.
+        let values = fields(reshaped.as_ref().unwrap_or(row));
+        let (before, after) = (values.get(at).unwrap_or(&Value::Null).own_bytes(), value.own_bytes());
+        if after > before {
+            work::note(PART_NANOSECONDS * parts(values));
+            let others = values.iter().map(Value::own_bytes).sum::<usize>().saturating_sub(before);
+            if others + after > ROW_BYTES_MAX {
+                return Err(too_large());
+            }
+        }
+        if let Some(reshaped) = reshaped {
+            *row = reshaped;
         }
         if let Value::Record(record) = row {
-            Arc::make_mut(record).values[at] = value;
+            *Arc::make_mut(record).field_mut(at) = value;
         }
         Ok(())
     }
@@ -77,8 +117,8 @@ impl Record {
         if Arc::ptr_eq(&record.shape, shape) {
             return Ok(row.clone());
         }
-        if record.values.len() != shape.len() {
-            let amount = if record.values.len() < shape.len() { "few" } else { "many" };
+        if record.width() != shape.len() {
+            let amount = if record.width() < shape.len() { "few" } else { "many" };
             let error = SqlError::new(sqlstate::CANNOT_COERCE, format!("cannot cast type record to {name}"));
             return Err(error.with_detail(format!("Input has too {amount} columns.")));
         }
@@ -86,9 +126,26 @@ impl Record {
             let cast = Cast::resolve(from.of, to.of, CastContext::Procedural).expect("such a cast always resolves");
             to.modifier.apply(cast.apply(value.clone())?, CastContext::Assignment)
         };
-        let values = record.values.iter().zip(record.shape.iter()).zip(shape.iter()).map(convert);
+        let values = record.fields().zip(record.shape.iter()).zip(shape.iter()).map(convert);
         Self::build(shape.clone(), values.collect::<Result<_>>()?)
     }
+}
+
+/// With all its fields, as every release reads it.
+impl<C> Encode<C> for Record {
+    fn encode<W: encode::Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
+        encoder.array(2)?.encode(&*self.shape)?.array(self.width() as u64)?;
+        self.fields().try_for_each(|value| encoder.encode(value)?.ok())
+    }
+}
+
+/// How many values there are at all levels.
+fn parts(values: &[Value]) -> usize {
+    values.len() + values.iter().map(|it| parts(it.as_array().unwrap_or(fields(it)))).sum::<usize>()
+}
+
+fn too_large() -> SqlError {
+    SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, format!("the values of one row exceed {} MiB", ROW_BYTES_MAX >> 20))
 }
 
 fn depth(value: &Value) -> usize {
@@ -128,7 +185,8 @@ impl Function {
     pub fn row_null_test(row: Type) -> Self {
         Self::lenient(vec![row, Type::Bool], Type::Bool, Rate::Constant, |_, a| {
             let wanted = a[1].bool()?;
-            Ok((if a[0].is_null() { wanted } else { fields(&a[0]).iter().all(|it| it.is_null() == wanted) }).into())
+            let Value::Record(record) = &a[0] else { return Ok(wanted.into()) };
+            Ok(record.fields().all(|it| it.is_null() == wanted).into())
         })
     }
 

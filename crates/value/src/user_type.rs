@@ -138,7 +138,8 @@ impl Type {
         }
     }
 
-    /// Gives a stored value of this type its labels and the names of its fields.
+    /// Gives a stored value of this type its labels and the names of its fields. It takes no more memory for that,
+    /// and is held to no limit, so whatever has been stored can be read.
     pub fn revive(self, stored: Value) -> Result<Value> {
         let Some(user) = self.user() else { return Ok(stored) };
         Ok(match (stored, &user.form) {
@@ -150,9 +151,12 @@ impl Type {
                 Value::Label(labels[at.map_err(|_| SqlError::corrupt("label"))?].clone())
             }
             (Value::Record(record), Form::Composite(shape)) => {
-                let stored = record.values.iter().cloned().chain(std::iter::repeat(Value::Null));
-                let values = shape.iter().zip(stored).map(|(field, value)| field.of.revive(value));
-                Record::build(shape.clone(), values.collect::<Result<_>>()?)?
+                let values = shape.iter().zip(&record.values).map(|(field, value)| field.of.revive(value.clone()));
+                let mut revived = Vec::with_capacity(record.values.len());
+                for value in values {
+                    revived.push(value?);
+                }
+                Value::Record(Arc::new(Record { shape: shape.clone(), values: revived }))
             }
             (other, _) => other,
         })

@@ -163,7 +163,9 @@ impl Value {
                 Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => text.len(),
                 Self::Reference(reference) => reference.name.len(),
                 Self::Label(label) => label.name.len(),
-                Self::Record(record) => record.values.iter().map(Self::footprint).sum(),
+                Self::Record(record) => {
+                    record.absent() * size_of::<Self>() + record.values.iter().map(Self::footprint).sum::<usize>()
+                }
                 Self::Array(elements) | Self::Vector(elements) | Self::ZeroBased(elements) => {
                     elements.iter().map(Self::footprint).sum()
                 }
@@ -264,7 +266,8 @@ impl Value {
             (Self::Label(left), Self::Label(right)) => left.rank.cmp(&right.rank),
             (Self::Record(left), Self::Record(right)) => {
                 work::note_bytes(size_of_val(&left.values[..]));
-                left.values.cmp(&right.values)
+                let held = left.values.len().max(right.values.len());
+                left.fields().take(held).cmp(right.fields().take(held)).then(left.width().cmp(&right.width()))
             }
             _ if let Some((left, right)) = self.as_array().zip(other.as_array()) => {
                 work::note_bytes(size_of::<Self>() * left.len().min(right.len()));
@@ -348,7 +351,7 @@ impl Hash for Value {
             Self::Jsonb(value) => json::sort_key(value).hash(state),
             Self::Reference(reference) => reference.oid.hash(state),
             Self::Label(label) => label.rank.hash(state),
-            Self::Record(record) => record.values.hash(state),
+            Self::Record(record) => record.significant().hash(state),
         }
     }
 }

@@ -113,19 +113,24 @@ fn create(name: &Name, definition: &TypeDefinition, statement: &mut Statement, c
 }
 
 fn put(stored: StoredType, catalog: &mut Catalog) -> Result {
+    if stored.parts().into_iter().any(|part| uses_type(part, stored.oid())) {
+        let message = format!("composite type {} cannot be made a member of itself", own_name(&stored.name));
+        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
+    }
+    require_shallow(&stored)?;
+    Ok(catalog.put_type(stored)?)
+}
+
+fn require_shallow(stored: &StoredType) -> Checked<()> {
     fn depth((of, modifier): (Type, Modifier)) -> usize {
         let fields = of.element().unwrap_or(of).shape().into_iter().flat_map(|shape| shape.iter());
         let parts = modifier.domain_base().into_iter().chain(fields.map(|it| (it.of, it.modifier)));
         1 + parts.map(depth).max().unwrap_or(0)
     }
-    if stored.parts().into_iter().any(|part| uses_type(part, stored.oid())) {
-        let message = format!("composite type {} cannot be made a member of itself", own_name(&stored.name));
-        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
+    match stored.parts().into_iter().map(depth).any(|depth| depth >= NESTING_MAX) {
+        true => Err(crate::error::too_complex()),
+        false => Ok(()),
     }
-    if stored.parts().into_iter().map(depth).any(|depth| depth >= NESTING_MAX) {
-        return Err(crate::error::too_complex().into());
-    }
-    Ok(catalog.put_type(stored)?)
 }
 
 fn require_free(name: &str, catalog: &mut Catalog) -> Result {
@@ -185,7 +190,13 @@ fn alter(mut stored: StoredType, change: &TypeChange, statement: &mut Statement,
             }
             // No text need name the type in order to use it.
             let watch = Watch::of_names(&[""], catalog)?;
+            let oid = stored.oid();
             put(stored, catalog)?;
+            for outer in catalog.stored_types()? {
+                if outer.parts().into_iter().any(|part| uses_type(part, oid)) {
+                    require_shallow(&outer)?;
+                }
+            }
             return watch.require_unchanged("a change of fields", catalog);
         }
         (TypeChange::Fields(_) | TypeChange::Rename(Renaming::Column { .. }), _) => {

@@ -70,6 +70,7 @@ impl Writer {
         if transaction.is_wanted && followed.actions_at(change.position).is_some_and(|it| it.has(action)) {
             let table = &*followed.table;
             decode(followed, change, placement, &mut self.row)?;
+            wire::require_printable(columns(table).filter(|_| kind != b'D').map(|(at, _)| &self.row[at]))?;
             self.begin(transaction, out);
             self.describe(table, out);
             data(out, transaction.next, self.now, |out| {

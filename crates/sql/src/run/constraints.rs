@@ -19,7 +19,7 @@ impl Machine<'_> {
     pub fn check(&mut self, write: &Write) -> Result {
         let table = &write.table;
         // Many columns can share one large value, which is about to be copied for each of them and for each index.
-        let bytes = self.row(write).iter().map(Value::footprint).sum::<usize>();
+        let bytes = self.row(write).iter().map(Value::own_bytes).sum::<usize>();
         if bytes > LARGE_ROW_BYTES {
             // A restore's COPY holds its row already, which may be over half of what a statement may hold. So that counts by itself.
             let alone = Cell::new(0);
@@ -106,7 +106,7 @@ impl Machine<'_> {
             .table
             .visible_columns()
             .map(|(at, _)| &self.row(write)[at])
-            .map(|value| format!("{:.64}", value.to_string()))
+            .map(|value| format!("{:.64}", tidemark_value::wire::excerpt(value, 64 * char::MAX.len_utf8())))
             .collect();
         let detail = format!("Failing row contains ({}).", values.join(", "));
         self.for_reader_of(&write.table, error.with_table(&write.table.name).with_detail(detail))

@@ -1,5 +1,6 @@
 //! `tidemark.changes` and `tidemark.feed_cursor`. A consumer gets every change after its place, or an error.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use tidemark_base::{Change, Changes, Fragment, Lineage, Operation, Position};
@@ -234,11 +235,14 @@ impl<'run> Machine<'run> {
         let mut new_row = Value::Null;
         if !deleted && with_rows {
             table.decode_value(&change.value, std::iter::repeat(true), &mut row)?;
+            let hint = |error: SqlError| {
+                error.with_hint(format!("Read change {seq} without new_row, and its row from the table."))
+            };
+            // A value that has grown with its type may be too large even to be measured.
+            Held::new(&Cell::new(0)).add(row.iter().map(Value::footprint).sum()).map_err(hint)?;
             let bytes = row.iter().map(json::rendered_bytes).sum::<usize>();
             let mut held = Held::new(self.memory);
-            held.add(COPIES_OF_JSON * bytes).map_err(|error| {
-                error.with_hint(format!("Read change {seq} without new_row, and its row from the table."))
-            })?;
+            held.add(COPIES_OF_JSON * bytes).map_err(hint)?;
             self.spend(bytes)?;
             new_row = self.made(object(&row, &mut table.visible_columns().map(|(column, _)| column)))?;
         }

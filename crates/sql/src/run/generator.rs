@@ -87,7 +87,7 @@ impl<'run> Machine<'run> {
                         .into());
                     }
                     if let Value::Record(record) = self.metered(|_| Record::convert(value, shape, "record"))? {
-                        fields.extend(record.values.iter().cloned());
+                        fields.extend(record.fields().cloned());
                     }
                 }
                 (_, Some(shape)) => fields.extend(shape.iter().map(|_| Value::Null)),

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tidemark_value::{SqlError, Value};
+use tidemark_base::Format;
+use tidemark_value::{ROW_BYTES_MAX, SqlError, Value, wire};
 
 use super::Machine;
 use super::expr::Values;
@@ -23,6 +24,12 @@ impl Machine<'_> {
 }
 
 impl<'run> Machine<'run> {
+    fn exact_text(&mut self, value: &Value) -> Result<Value> {
+        // The restore of format 12 reads no packed value, so it is given one only in place of a text that it would refuse.
+        let slack = if self.access.format() >= Format::THIRTEEN { 1 << 20 } else { ROW_BYTES_MAX };
+        self.made(wire::exact_text(value, slack).into())
+    }
+
     #[inline(never)]
     pub fn intrinsic(&mut self, intrinsic: &Intrinsic) -> Result<Value> {
         let mut values = Values::new();
@@ -36,7 +43,7 @@ impl<'run> Machine<'run> {
         let sequence = match intrinsic.operation {
             Operation::LocalSite => return Ok(Value::text(self.client_site_name())),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
-            Operation::ExactText => return self.made(tidemark_value::wire::exact_text(&values[0]).into()),
+            Operation::ExactText => return self.exact_text(&values[0]),
             Operation::Pick(function) => {
                 let sorted = values[0].as_array().unwrap_or_default();
                 self.spend(sorted.len())?;

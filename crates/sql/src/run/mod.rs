@@ -490,8 +490,9 @@ impl<'run> Machine<'run> {
             let sent = std::mem::take(&mut self.slots[at]);
             self.spend(16 * effort(&sent))?;
             self.slots[at] = self.metered(|_| match &sent {
+                Value::Text(text) if is_text => wire::read_exact_text(of, text),
                 Value::Text(text) => wire::read_text(of, text),
-                Value::Bytea(bytes) if is_text => wire::read_text(of, wire::read_utf8(bytes)?),
+                Value::Bytea(bytes) if is_text => wire::read_exact_text(of, wire::read_utf8(bytes)?),
                 Value::Bytea(bytes) => wire::read_binary(of, bytes),
                 read => Ok(read.clone()),
             })?;
@@ -519,8 +520,10 @@ impl<'run> Machine<'run> {
             Action::Call(data) => {
                 let has_outputs = self.plan.description.columns.is_some();
                 self.rows_left = None;
-                self.data(data, ALL, &mut |_, row| if has_outputs { result.push(row) } else { Ok(()) })
-                    .map(|_| Tag::Call)
+                self.data(data, ALL, &mut |_, row| {
+                    if has_outputs { portion::require_sendable(row).and_then(|()| result.push(row)) } else { Ok(()) }
+                })
+                .map(|_| Tag::Call)
             }
             Action::Data(data) | Action::Copy(data) => {
                 // As in PostgreSQL, a write with RETURNING runs to its end however few rows are fetched.

@@ -6,13 +6,14 @@
 //!
 //! No portion tells the query how many rows are wanted, or adds to its clock. So all compute the same rows in the same order.
 
+use std::cell::Cell;
 use std::fmt;
 
 use ring::digest::{Context, SHA256};
 use tidemark_base::{FixedPosition, Fragment, Stop, encoding};
 use tidemark_value::{SqlError, Value};
 
-use super::{ALL, Buffer, Machine, ROW_UNITS, pay};
+use super::{ALL, Buffer, Held, Machine, ROW_UNITS, pay};
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::{Data, Expr};
 use crate::spool::ANSWER_BYTES_MAX;
@@ -122,6 +123,7 @@ impl Machine<'_> {
     #[inline]
     pub fn keep_row(&mut self, answer: &mut Buffer, row: &mut [Value]) -> Result {
         self.rows_left = self.rows_left.map(|left| left.saturating_sub(1));
+        require_sendable(row)?;
         if self.spool.is_some() {
             return self.spool_row(row);
         }
@@ -219,6 +221,8 @@ impl Machine<'_> {
 
     #[inline]
     fn offer_rows(&mut self, data: &Data, offer: &mut dyn FnMut(&mut Self, &mut [Value]) -> Result<bool>) -> Result {
+        let offer =
+            &mut |machine: &mut Self, row: &mut [Value]| require_sendable(row).and_then(|()| offer(machine, row));
         self.while_wanted(offer, |machine, sink| machine.data_unchecked(data, ALL, sink).map(drop))
     }
 
@@ -241,6 +245,16 @@ impl Machine<'_> {
         }
         self.access.fix_position(&fragments)
     }
+}
+
+/// A row is encoded and printed whole, whether or not the statement holds it, and a composite value may then be far larger.
+#[inline]
+pub fn require_sendable(row: &[Value]) -> Result {
+    if row.iter().any(Value::is_composite) {
+        Held::new(&Cell::new(0)).add_row(row)?;
+        tidemark_value::wire::require_printable(row)?;
+    }
+    Ok(())
 }
 
 fn has_changed() -> Error {

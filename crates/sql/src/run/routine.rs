@@ -383,7 +383,8 @@ impl<'run> Machine<'run> {
 
     fn error_text(&mut self, value: &Value) -> Result<String> {
         self.spend(PRINTING_EFFORTS * effort(value))?;
-        Ok(value.to_string())
+        // One byte more than fits, so that the message is seen to be cut.
+        Ok(tidemark_value::wire::excerpt(value, ERROR_TEXT_BYTES_MAX + 1))
     }
 
     #[inline(never)]

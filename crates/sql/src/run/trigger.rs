@@ -157,7 +157,7 @@ impl Machine<'_> {
                 if let (Event::Update, Value::Record(record)) = (event, &mut new) {
                     for (at, _) in write.table.generations() {
                         let place = triggers.columns.iter().position(|&column| column == at);
-                        place.into_iter().for_each(|place| Arc::make_mut(record).values[place] = Value::Null);
+                        place.into_iter().for_each(|place| *Arc::make_mut(record).field_mut(place) = Value::Null);
                     }
                 }
                 match self.fire(firing, self.linkage.clone(), [new, old.clone(), Value::Null, Value::Null])? {
@@ -167,7 +167,7 @@ impl Machine<'_> {
             }
         }
         let Value::Record(new) = new else { return Ok(true) };
-        for (&column, value) in triggers.columns.iter().zip(&new.values) {
+        for (&column, value) in triggers.columns.iter().zip(new.fields()) {
             if write.table.key.contains(&column) && self.slot(write.row + column) != value {
                 self.require_free_key(write, column)?;
             }

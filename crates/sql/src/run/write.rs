@@ -25,7 +25,7 @@ use crate::setting::{KNOWN_DUMP_EDITION, RESTORING, changed};
 /// An array is far larger in memory, and in COPY's formats, than it is in the store. A row within this, and the defaults of
 /// columns that are added later, fit in what a restore may send as one row. A restore may write a wider one only into a table
 /// that [is marked](crate::catalog::Table::has_wide_rows), so that no row gains defaults from one restore to the next without end.
-pub const ROW_FOOTPRINT_MAX: usize = 70 << 20;
+pub const ROW_FOOTPRINT_MAX: usize = tidemark_value::ROW_BYTES_MAX;
 
 /// A changed row that is not yet written.
 pub struct Pending {
@@ -528,11 +528,13 @@ impl<'run> Machine<'run> {
 
     fn encode_value(&mut self, write: &Write) -> Result<Bytes> {
         // A dropped column's value stays in the row, but no backup has it, and no client could shorten it.
-        let footprints = write.table.visible_columns().map(|(at, _)| self.row(write)[at].footprint());
+        let values = write.table.visible_columns().map(|(at, _)| &self.row(write)[at]);
+        // A composite value from a backup has passed once, and may have grown with its type since.
+        let footprints = values.filter(|it| !(it.is_composite() && self.is_restoring_rows())).map(Value::stored_weight);
         if footprints.sum::<usize>() > ROW_FOOTPRINT_MAX && !(write.table.has_wide_rows && self.is_restoring_rows()) {
             let message = format!("the values of one row exceed {} MiB", ROW_FOOTPRINT_MAX >> 20);
             let hint = format!(
-                "Each element of an array counts as {} bytes or more. Spread them over rows.",
+                "Each element of an array counts as {} bytes or more, and a composite value at least as its text. Spread them over rows.",
                 size_of::<Value>()
             );
             return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).with_hint(hint).into());

@@ -13,7 +13,7 @@ pub fn attacks() -> Vec<Attack> {
     let mut add = |name: &str, role, action| {
         attacks.push(Attack { name: name.to_owned(), role, action });
     };
-    for (name, query) in [computing(), reading(), compiling(), planning()].concat() {
+    for (name, query) in [computing(), reading(), compiling(), planning(), composites()].concat() {
         // A request id once sent a reader's query to the leader. A write does so now.
         let id = "SET tidemark.request_id = 'again';";
         add(name, Role::Reader, Action::Query(format!("{id} {query}")));
@@ -47,6 +47,28 @@ fn list(item: &str, separator: &str, count: usize) -> String {
 
 fn block(variables: &str, steps: &str) -> String {
     format!("DO $$ DECLARE {variables} BEGIN {steps} END $$")
+}
+
+/// Small values whose texts, or whose JSON, are vast.
+fn composites() -> Vec<(&'static str, String)> {
+    let nested = (0..8).fold("repeat('\"', 200000)".to_owned(), |inner, _| format!("ARRAY[ROW({inner})]"));
+    let names = list(&format!("NULL::integer \"#{}\"", "\u{1}".repeat(59)), ", ", 1600);
+    let of_names = |call| format!("SELECT {call}(array_fill(s, ARRAY[800])) IS NULL FROM (SELECT {names}) s");
+    let by_fields = format!(
+        "EXECUTE 'SELECT {}' INTO r; {} RAISE NOTICE '%', r;",
+        list("NULL::text f#", ", ", 200),
+        list("r.f# := large;", " ", 200)
+    );
+    vec![
+        ("composite: nested rows as an answer", format!("SELECT {nested}")),
+        ("composite: nested rows cast to text", format!("SELECT length({nested}::text)")),
+        ("composite: nested rows in concat", format!("SELECT length(concat({nested}))")),
+        ("composite: nested rows in format", format!("SELECT length(format('%L', {nested}))")),
+        ("composite: nested rows in a notice", block("", &format!("LOOP RAISE NOTICE '%', {nested}; END LOOP;"))),
+        ("composite: long names as jsonb", of_names("to_jsonb")),
+        ("composite: long names in a JSON array", of_names("json_build_array")),
+        ("composite: a row built by fields", block("r record; large text := repeat('x', 30000000);", &by_fields)),
+    ]
 }
 
 fn computing() -> Vec<(&'static str, String)> {

@@ -6,7 +6,6 @@ use crate::json::edit::{self, Edit};
 use crate::json::{self, Layout, jsonb, kind, part_of, unquote};
 use crate::overload::Slot;
 use crate::resolve::SetColumns;
-use crate::value::check_size;
 use crate::{Context, Result, SqlError, Type, Value, array};
 
 const KEY_AND_VALUE: SetColumns = &[("key", Some(Type::Text)), ("value", None)];
@@ -80,7 +79,7 @@ fn register_sets(catalog: &mut Catalog) {
 fn register_builders(catalog: &mut Catalog) {
     catalog.add("to_json", &[Slot::Any], JSON, to_json);
     catalog.add("array_to_json", &[Slot::SameArray], JSON, to_json);
-    catalog.add("to_jsonb", &[Slot::Any], JSONB, |_, a| jsonb(&json::render(&a[0])));
+    catalog.add("to_jsonb", &[Slot::Any], JSONB, |_, a| jsonb(&json::render(&a[0])?));
     for parameters in [&[][..], &[Slot::Any]] {
         let mut add = |name, result, body| match parameters {
             [] => catalog.add(name, parameters, result, body),
@@ -150,8 +149,7 @@ fn members<'a>(whole: &'a Value, wanted: &str) -> Result<Vec<(String, &'a str)>>
 }
 
 fn to_json(_: &mut Context, a: &[Value]) -> Result<Value> {
-    let text = json::render(&a[0]);
-    check_size(text.len()).map(|()| Value::Json(text.into()))
+    Ok(Value::Json(json::render(&a[0])?.into()))
 }
 
 fn edited(a: &[Value], edit: Edit) -> Result<Value> {

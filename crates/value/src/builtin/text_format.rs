@@ -42,13 +42,13 @@ pub(super) fn register(catalog: &mut Catalog) {
 
 /// The output of each value that is not NULL, with `separator` between them.
 pub(super) fn join_present<'a>(separator: &str, values: impl IntoIterator<Item = &'a Value>) -> Result<Value> {
-    let mut out = Vec::new();
+    let mut out = String::new();
     for (index, value) in values.into_iter().filter(|value| !value.is_null()).enumerate() {
-        out.extend_from_slice(if index > 0 { separator.as_bytes() } else { &[] });
-        wire::write_text(value, &mut out);
+        out.push_str(if index > 0 { separator } else { "" });
         check_size(out.len())?;
+        wire::append_text(value, &mut out)?;
     }
-    wire::read_utf8(&out).map(Value::from)
+    Ok(out.into())
 }
 
 /// Expands `%[position$][-][width]type`, where the width may be `*` or `*position$`.
@@ -75,7 +75,7 @@ fn format(_: &mut Context, a: &[Value]) -> Result<Value> {
         rest = rest.trim_start_matches('-');
         let width = if take(&mut rest, '*') {
             let width = argument(take_position(&mut rest)?)?;
-            if width.is_null() { 0 } else { wire::read_text(Type::Int4, &width.to_string())?.int()? }
+            if width.is_null() { 0 } else { wire::read_text(Type::Int4, &wire::text_of(width)?)?.int()? }
         } else {
             take_number(&mut rest)?.unwrap_or(0).into()
         };
@@ -98,9 +98,9 @@ fn expand(kind: char, value: &Value) -> Result<String> {
         ('I', Value::Null) => {
             Err(SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier"))
         }
-        ('I', _) => quote_identifier(&value.to_string()),
+        ('I', _) => quote_identifier(&wire::text_of(value)?),
         (_, Value::Null) => Ok(String::new()),
-        _ => Ok(value.to_string()),
+        _ => wire::text_of(value),
     }
 }
 
@@ -147,7 +147,7 @@ fn quote_literal(value: &Value) -> Result<String> {
     if value.is_null() {
         return Ok("NULL".to_owned());
     }
-    let text = value.to_string();
+    let text = wire::text_of(value)?;
     let prefix = if text.contains('\\') { "E" } else { "" };
     let quoted = format!("{prefix}'{}'", text.replace('\'', "''").replace('\\', "\\\\"));
     check_size(quoted.len()).map(|()| quoted)

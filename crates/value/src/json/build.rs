@@ -23,28 +23,29 @@ impl Layout {
 
 /// A row as an object by column name. It may be larger than any other value, so its caller must first ask [`rendered_bytes`].
 pub fn object<'a>(columns: impl IntoIterator<Item = (&'a str, &'a Value)>) -> Value {
-    let mut out = "{".to_owned();
-    for (index, (name, value)) in columns.into_iter().enumerate() {
-        out.extend([if index > 0 { "," } else { "" }, &quote(name), ":", &render(value)]);
-    }
-    Value::Json((out + "}").into())
+    let mut out = String::new();
+    write_object(columns, &mut out, |_| Ok(())).expect("nothing is checked");
+    Value::Json(out.into())
 }
 
-/// About how long a value is as JSON.
+/// About how long a value is as JSON. Its time goes with the value's footprint.
 pub fn rendered_bytes(value: &Value) -> usize {
     let escaped = |byte: u8| match byte {
         b'"' | b'\\' | b'\n' | b'\r' | b'\t' => 2,
         ..b' ' => 6,
         _ => 1,
     };
+    let of_text = |text: &str| 3 + text.bytes().map(escaped).sum::<usize>();
     match value {
-        Value::Text(text) => 3 + text.bytes().map(escaped).sum::<usize>(),
+        Value::Text(text) => of_text(text),
+        Value::Padded(text) => of_text(text),
+        Value::Label(label) => of_text(&label.name),
         Value::Json(_) | Value::Jsonb(_) => value.footprint(),
         Value::Numeric(number) => 1 + number.to_string().len(),
         Value::Null | Value::Bool(_) | Value::Int(_) => 21,
         Value::Record(record) => {
-            let names = record.shape.iter().map(|field| 4 + field.name.len());
-            2 + names.chain(record.values.iter().map(rendered_bytes)).sum::<usize>()
+            let names = record.shape.iter().map(|field| 1 + of_text(&field.name));
+            2 + names.chain(record.fields().map(rendered_bytes)).sum::<usize>()
         }
         _ if let Some(elements) = value.as_array() => 2 + elements.iter().map(rendered_bytes).sum::<usize>(),
         _ => 2 * value.footprint(),
@@ -67,10 +68,10 @@ pub(crate) fn object_of(of: Type, layout: Layout, keys_and_values: &[Value]) -> 
                 _ => format!("argument {} cannot be null", 2 * index + 1),
             }));
         }
-        let key = render(key);
+        let key = render(key)?;
         let key = if key.starts_with('"') { key } else { quote(&key) };
-        out.extend([if index > 0 { layout.comma } else { "" }, &key, layout.colon, &render(value)]);
-        check_size(out.len())?;
+        out.extend([if index > 0 { layout.comma } else { "" }, &key, layout.colon]);
+        write(value, &mut out, check_size)?;
     }
     finish(of, out + layout.close)
 }
@@ -79,26 +80,62 @@ pub(crate) fn array_of(of: Type, comma: &str, elements: &[Value]) -> Result<Valu
     let mut out = "[".to_owned();
     for (index, element) in elements.iter().enumerate() {
         let comma = if element.is_null() { ", " } else { comma };
-        out.extend([if index > 0 { comma } else { "" }, &render(element)]);
-        check_size(out.len())?;
+        out.push_str(if index > 0 { comma } else { "" });
+        write(element, &mut out, check_size)?;
     }
     finish(of, out + "]")
 }
 
 /// As `to_json` gives it.
-pub(crate) fn render(value: &Value) -> String {
+pub(crate) fn render(value: &Value) -> Result<String> {
+    let mut out = String::new();
+    write(value, &mut out, check_size).map(|()| out)
+}
+
+/// Is told the length of the text after each part, and may stop it.
+type Check = fn(usize) -> Result<()>;
+
+fn write(value: &Value, out: &mut String, check: Check) -> Result<()> {
     work::note(RENDERED_VALUE_NANOSECONDS);
+    match value {
+        Value::Record(record) => {
+            write_object(record.shape.iter().map(|it| it.name.as_str()).zip(record.fields()), out, check)?;
+        }
+        Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements) => {
+            out.push('[');
+            for (index, element) in elements.iter().enumerate() {
+                out.push_str(if index > 0 { "," } else { "" });
+                write(element, out, check)?;
+            }
+            out.push(']');
+        }
+        _ => out.push_str(&scalar(value)),
+    }
+    check(out.len())
+}
+
+fn write_object<'a>(
+    fields: impl IntoIterator<Item = (&'a str, &'a Value)>,
+    out: &mut String,
+    check: Check,
+) -> Result<()> {
+    out.push('{');
+    for (index, (name, value)) in fields.into_iter().enumerate() {
+        out.extend([if index > 0 { "," } else { "" }, &quote(name), ":"]);
+        write(value, out, check)?;
+    }
+    out.push('}');
+    Ok(())
+}
+
+fn scalar(value: &Value) -> String {
     match value {
         Value::Null | Value::Int(_) | Value::Json(_) | Value::Jsonb(_) => value.to_string(),
         Value::Bool(truth) => truth.to_string(),
-        Value::Record(record) => object(record.shape.iter().map(|it| it.name.as_str()).zip(&record.values)).to_string(),
         Value::Numeric(number) if number.is_finite() => number.to_string(),
         Value::Float(_) | Value::Real(_) if value.float().is_ok_and(f64::is_finite) => value.to_string(),
         Value::Timestamp(timestamp) => quote(&timestamp.to_iso_8601()),
         Value::WallTime(_) => quote(&value.to_string().replacen(' ', "T", 1)),
-        Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements) => {
-            format!("[{}]", elements.iter().map(render).collect::<Vec<_>>().join(","))
-        }
         _ => quote(&value.to_string()),
     }
 }

@@ -3,6 +3,7 @@
 use std::fmt::{self, Write};
 use std::str::Chars;
 
+use super::quoting::Quoting;
 use super::{is_space, read_text, trim};
 use crate::{Result, SqlError, Type, Value, array, sqlstate};
 
@@ -29,19 +30,23 @@ pub(super) fn read(of: Type, text: &str) -> Result<Value> {
 }
 
 pub(super) fn write(elements: &[Value], formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+    const QUOTING: Quoting =
+        Quoting { is_special: |it| matches!(it, '{' | '}' | ',' | '"' | '\\') || is_space(it), quote: "\\\"" };
     let mut text = String::new();
     formatter.write_char('{')?;
     for (index, element) in elements.iter().enumerate() {
         formatter.write_str(if index > 0 { "," } else { "" })?;
-        text.clear();
-        write!(text, "{element}")?;
-        let special = |character| matches!(character, '{' | '}' | ',' | '"' | '\\') || is_space(character);
-        if element.is_null() {
-            formatter.write_str("NULL")?;
-        } else if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(special) {
-            write!(formatter, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))?;
-        } else {
-            formatter.write_str(&text)?;
+        match element {
+            Value::Null => formatter.write_str("NULL")?,
+            Value::Record(_) => QUOTING.write(element, QUOTING.is_needed(element), formatter)?,
+            _ => {
+                text.clear();
+                write!(text, "{element}")?;
+                match text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(QUOTING.is_special) {
+                    true => QUOTING.write(&text, true, formatter)?,
+                    false => formatter.write_str(&text)?,
+                }
+            }
         }
     }
     formatter.write_char('}')

@@ -100,8 +100,8 @@ pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
         Value::Uuid(bytes) => out.extend(bytes),
         Value::Label(label) => out.extend_from_slice(label.name.as_bytes()),
         Value::Record(record) => {
-            out.extend((record.values.len() as u32).to_be_bytes());
-            for (value, field) in record.values.iter().zip(record.shape.iter()) {
+            out.extend((record.width() as u32).to_be_bytes());
+            for (value, field) in record.fields().zip(record.shape.iter()) {
                 out.extend(field.modifier.oid(field.of).to_be_bytes());
                 write_part(value, field.of, out);
             }

@@ -4,15 +4,18 @@ mod array_text;
 mod binary;
 mod float_text;
 mod nan;
+mod packed;
+mod quoting;
 pub(crate) mod record_text;
 mod text_input;
 mod text_output;
 
 pub use binary::{PACKED_ARRAY, read_binary, read_packed_array, write_binary, write_packed_array};
-pub use nan::exact_text;
+pub use packed::{exact_text, read_exact_text};
 pub(crate) use text_input::{read_bytea_escaped, read_hex};
 pub use text_input::{read_number_literal, read_text};
-pub use text_output::write_text;
+pub(crate) use text_output::{append_text, text_of};
+pub use text_output::{excerpt, require_printable, write_text};
 
 use crate::work::{self, Rate};
 use crate::{Result, SqlError, Type, Value, sqlstate};

@@ -1,13 +1,11 @@
 //! A text for a NaN that keeps its sign and payload, as C's `strtod` reads them: `-NaN(0x80000000007a2)`. Backups use it.
 
-use crate::Value;
+use std::sync::Arc;
 
-/// The text of `value`, in a form that reads back with the same bits.
-pub fn exact_text(value: &Value) -> String {
-    spelt_out(value).to_string()
-}
+use crate::{Record, Value};
 
-fn spelt_out(value: &Value) -> Value {
+/// A value whose text reads back with the bits of this one.
+pub(super) fn spelt_out(value: &Value) -> Value {
     match value {
         Value::Float(number) if number.is_nan() => {
             write(number.is_sign_negative(), number.to_bits(), f64::MANTISSA_DIGITS)
@@ -16,6 +14,10 @@ fn spelt_out(value: &Value) -> Value {
             write(number.is_sign_negative(), number.to_bits().into(), f32::MANTISSA_DIGITS)
         }
         Value::Array(elements) => Value::Array(Vec::from_iter(elements.iter().map(spelt_out)).into()),
+        Value::Record(record) => {
+            let values = record.values.iter().map(spelt_out).collect();
+            Value::Record(Arc::new(Record { shape: record.shape.clone(), values }))
+        }
         other => other.clone(),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Write};
 
+use super::quoting::Quoting;
 use super::{is_space, read_text};
 use crate::{CastContext, Record, Result, Shape, SqlError, Value, sqlstate};
 
@@ -39,18 +40,16 @@ pub(crate) fn read(shape: &Shape, text: &str) -> Result<Value> {
     Record::build(shape.clone(), values)
 }
 
-pub(super) fn write(values: &[Value], formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+pub(super) fn write(record: &Record, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+    const QUOTING: Quoting =
+        Quoting { is_special: |it| matches!(it, '(' | ')' | ',' | '"' | '\\') || is_space(it), quote: "\"\"" };
     formatter.write_char('(')?;
-    for (index, value) in values.iter().enumerate() {
-        formatter.write_str(if index > 0 { "," } else { "" })?;
-        if value.is_null() {
-            continue;
+    for (index, value) in record.fields().enumerate() {
+        if index > 0 {
+            formatter.write_char(',')?;
         }
-        let text = value.to_string();
-        if text.is_empty() || text.contains(|it| matches!(it, '(' | ')' | ',' | '"' | '\\') || is_space(it)) {
-            write!(formatter, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\""))?;
-        } else {
-            formatter.write_str(&text)?;
+        if !value.is_null() {
+            QUOTING.write(value, QUOTING.is_needed(value), formatter)?;
         }
     }
     formatter.write_char(')')

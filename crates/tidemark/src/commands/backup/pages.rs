@@ -7,7 +7,7 @@ use anyhow::ensure;
 use tidemark_harness::{Row, Writer};
 use tidemark_sql::literal;
 
-use super::manifest::Table;
+use super::manifest::{Manifest, Table};
 use super::reader::Reader;
 
 const FIRST_PAGE_ROWS: usize = 16;
@@ -23,7 +23,7 @@ pub struct Pages<'a> {
     shared: usize,
     rows: usize,
     rows_max: usize,
-    /// The columns that have had a NaN, whose plain text lacks its sign and payload.
+    /// The columns that have had a NaN, whose plain text lacks its sign and payload, and those of [users' types](of_user_types).
     exact: Vec<usize>,
 }
 
@@ -44,6 +44,10 @@ impl<'a> Pages<'a> {
             rows_max,
             exact: Vec::new(),
         }
+    }
+
+    pub fn with_exact(self, exact: Vec<usize>) -> Self {
+        Self { exact, ..self }
     }
 
     /// A page may be empty without being the last.
@@ -97,17 +101,24 @@ impl<'a> Pages<'a> {
         let key: Vec<_> = key.iter().map(|&at| columns[at].as_str()).collect();
         let term = |(at, value)| format!("{} {} {value}", key[at], if at < self.shared { "=" } else { ">" });
         let terms: Vec<_> = self.last.iter().take(self.shared + 1).enumerate().map(term).collect();
-        let shown = |(at, name): (usize, &String)| {
-            if self.exact.contains(&at) {
-                format!("tidemark.exact_text({name}) AS \"tidemark.text\"")
-            } else {
-                name.clone()
-            }
-        };
-        let columns = Vec::from_iter(columns.iter().enumerate().map(shown));
-        let (columns, terms, key) = (columns.join(", "), terms.join(" AND "), key.join(", "));
+        let (columns, terms, key) = (selection(self.table, &self.exact), terms.join(" AND "), key.join(", "));
         format!("SELECT {columns} FROM {name} WHERE {terms} ORDER BY {key} LIMIT {}", self.rows)
     }
+}
+
+/// The places of the columns whose values may have grown with their types, beyond what a plain text can carry.
+pub fn of_user_types(manifest: &Manifest, table: &Table) -> Vec<usize> {
+    let types = manifest.parts_of(table).map(|parts| parts.column_types).unwrap_or_default();
+    (0..types.len()).filter(|&at| types[at].user().is_some()).collect()
+}
+
+/// What a query selects for the rows of a backup.
+pub fn selection(table: &Table, exact: &[usize]) -> String {
+    let shown = |(at, name): (usize, &String)| match exact.contains(&at) {
+        true => format!("tidemark.exact_text({name}) AS \"tidemark.text\""),
+        false => name.clone(),
+    };
+    Vec::from_iter(table.columns.iter().enumerate().map(shown)).join(", ")
 }
 
 pub fn encode(row: &Row, out: &mut Vec<u8>) {

@@ -233,10 +233,10 @@ async fn copy_site(
     for (number, table) in tables.iter().enumerate() {
         let path = out.join(&table.file);
         let mut file = File::options().append(true).open(&path)?;
-        let name = table.qualified_name();
+        let (name, exact) = (table.qualified_name(), super::pages::of_user_types(&lock().manifest, table));
         let all = owners.iter().chain(copies.iter().filter(|(table, _)| *table == name).map(|(_, owner)| owner));
         for owner in all.filter(|&owner| table.home.as_ref().is_none_or(|home| home == owner)) {
-            let mut pages = Pages::new(table, owner, page_rows_max);
+            let mut pages = Pages::new(table, owner, page_rows_max).with_exact(exact.clone());
             while let Some(page) = pages.next(&mut reader).await? {
                 let Copied { manifest, tables_to_measure } = &mut *lock();
                 file.write_all(&page.data).with_context(|| format!("cannot write {}", path.display()))?;

@@ -83,9 +83,11 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
 
     // A table that awaits its restore is closed at the heir too, and must not keep the others from being loaded.
     let setting = if matches!(wanted, Wanted::Lost { .. }) { "SET tidemark.restoring = on; " } else { "" };
-    for (table, id) in manifest.tables.iter_mut().zip(tables) {
+    let selection = |table| pages::selection(table, &pages::of_user_types(&manifest, table));
+    let selections = Vec::from_iter(manifest.tables.iter().map(selection));
+    for ((table, id), selection) in manifest.tables.iter_mut().zip(tables).zip(selections) {
         let mut file = File::create(out.join(&table.file))?;
-        let query = format!("{setting}SELECT {} FROM {}", table.columns.join(", "), table.qualified_name());
+        let query = format!("{setting}SELECT {selection} FROM {}", table.qualified_name());
         for &owner in &owners {
             each_page(&*merged.store(), Fragment { table: id, owner }.span(), |page| {
                 let (rows, mut text) = (engine.texts(&query, page)?, Vec::new());
