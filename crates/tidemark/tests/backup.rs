@@ -2,6 +2,8 @@
 
 #[path = "backup/a4fe59d.rs"]
 mod a4fe59d;
+#[path = "backup/composites.rs"]
+mod composites;
 #[path = "backup/exactness.rs"]
 mod exactness;
 #[path = "backup/migrations.rs"]

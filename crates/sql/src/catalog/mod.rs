@@ -57,7 +57,7 @@ use crate::syntax::tree::{Name, TypeName};
 use crate::temporary;
 
 pub use trigger::{Event, Trigger};
-pub use user_type::{Domain, StoredType, TypeKind, uses_type};
+pub use user_type::{Domain, StoredType, TypeKind, type_key, uses_type};
 
 const TABLE: u8 = b't';
 const TYPE: u8 = b'y';

@@ -314,3 +314,7 @@ pub fn uses_type((of, modifier): (Type, Modifier), oid: u32) -> bool {
         of.user().into_iter().chain(modifier.domain(of).map(|it| it.0)).any(|user| user.oid == oid)
     })
 }
+
+pub fn type_key(name: &str) -> bytes::Bytes {
+    key(TYPE, name)
+}

@@ -19,8 +19,7 @@ impl Compiler<'_> {
             // The session looks at a parameter when it reads it.
             (_, Some(Value::Null)) | (Type::Unknown, None) => {}
             (Type::Unknown, Some(Value::Text(literal))) => {
-                let is_local = to.has_part(Modifier::None, &|part, _| part == Type::Timestamptz)
-                    && (to != Type::Timestamptz || Timestamp::is_local_time(literal));
+                let is_local = has_moment(to) && (to != Type::Timestamptz || Timestamp::is_local_time(literal));
                 self.unit.assumes.time_zone |= is_local && !self.in_stored_text;
                 self.unit.literals.has_loose_name |=
                     matches!(scalar(to), Type::Regproc | Type::Regprocedure) || to.element() == Some(Type::Regclass);
@@ -33,7 +32,8 @@ impl Compiler<'_> {
     /// For a cast of values that are not known yet.
     pub fn note_conversion(&mut self, from: Type, to: Type) {
         self.note_shown(&[from], to);
-        self.unit.assumes.time_zone |= (scalar(from) == Type::Timestamptz) != (scalar(to) == Type::Timestamptz);
+        self.unit.assumes.time_zone |=
+            (scalar(from) == Type::Timestamptz) != (scalar(to) == Type::Timestamptz) || may_read_moment(from, to);
     }
 
     pub fn note_call(&mut self, name: &str, arguments: &[Expr], types: &[Type], result: Type) {
@@ -41,7 +41,7 @@ impl Compiler<'_> {
             self.note_shown(types, result);
         }
         let is_among = |names: &str| names.split(' ').any(|other| other == name);
-        let has_moment = types.contains(&Type::Timestamptz) || result == Type::Timestamptz;
+        let with_moment = types.contains(&Type::Timestamptz) || result == Type::Timestamptz;
         let is_fixed_span = |argument: &Expr| matches!(argument.as_constant(), Some(Value::Interval(span)) if span.months == 0 && span.days == 0);
         self.unit.assumes.time_zone |= match (name, arguments) {
             ("+" | "-", _) if !types.contains(&Type::Interval) || arguments.iter().any(is_fixed_span) => false,
@@ -52,7 +52,7 @@ impl Compiler<'_> {
             }
             ("date_trunc", [_, _, _zone]) => false,
             ("to_timestamp", [_, _]) | ("age", [_]) => true,
-            _ => is_among(ON_LOCAL_CLOCK) || has_moment && is_among(ON_CALENDAR),
+            _ => is_among(ON_LOCAL_CLOCK) || with_moment && is_among(ON_CALENDAR),
         };
     }
 
@@ -63,6 +63,15 @@ impl Compiler<'_> {
         self.unit.assumes.interval_style |= shows(Type::Interval);
         self.unit.assumes.time_zone |= shows(Type::Timestamptz);
     }
+}
+
+pub fn has_moment(of: Type) -> bool {
+    of.has_part(Modifier::None, &|part, _| part == Type::Timestamptz)
+}
+
+/// A row of no type is converted by the fields that it turns out to have, and those may be local times.
+pub fn may_read_moment(from: Type, to: Type) -> bool {
+    scalar(from) == Type::record() && has_moment(to)
 }
 
 fn scalar(of: Type) -> Type {

@@ -211,6 +211,7 @@ fn is_stable_cast(cast: &Cast) -> bool {
     is_text(to) && is_shown_by_settings(from)
         || is_text(from) && (is_shown_by_settings(to) || to == Type::Time)
         || (from == Type::Timestamptz) != (to == Type::Timestamptz)
+        || super::assumptions::may_read_moment(from, to)
 }
 
 fn is_shown_by_settings(of: Type) -> bool {

@@ -496,6 +496,10 @@ impl<'run> Compiler<'run> {
     /// None if there is no such cast in this context.
     fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Result<Option<Expr>> {
         let Some(cast) = Cast::resolve(typed.of, to, context) else { return Ok(None) };
+        let typed = match self.row_by_fields(typed, to)? {
+            Ok(row) => return self.constrained(row, to, Modifier::None).map(Some),
+            Err(typed) => typed,
+        };
         self.note_cast(&typed, to);
         self.unit.looks_up_names |= system::reference_lookup(to).is_some();
         let needs_lookup = typed.of != to;
@@ -516,8 +520,8 @@ impl<'run> Compiler<'run> {
                 if let (Some(text), Value::Label(label)) = (literal.as_str(), &value) {
                     self.rebind_string(text, Binding::Label(label.rank));
                 }
-                if to.element().unwrap_or(to) == Type::Timestamptz {
-                    self.bind_moment(&literal, &value);
+                if self.bindings.is_some() && assumptions::has_moment(to) {
+                    self.bind_moment(&literal, &value, to);
                 }
                 // Its text has been counted, but an array is many times as large, and jsonb can be hundreds of times.
                 self.count_nodes(value.footprint().saturating_sub(literal.footprint()) / NODE_BYTES)?;

@@ -9,9 +9,12 @@ use super::scope::Relation;
 use super::{Binding, Compiler, Typed};
 use crate::Column;
 use crate::catalog::VERSION;
-use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Builtin, Expr, Generator};
 use crate::syntax::tree::{Expr as Written, Name, TypeName};
+
+/// A constant array of more rows was computed, and not written out.
+const WRITTEN_ROWS_MAX: usize = 10_000;
 
 /// Makes something of a row's fields. The type is that of a table, if they are all of its columns.
 pub type Build<'run> = fn(&mut Compiler<'run>, Vec<(String, Typed)>, Option<Type>) -> Result<Typed>;
@@ -38,6 +41,57 @@ impl<'run> Compiler<'run> {
             values.push(self.fit(value, Type::Unknown, field.modifier.plain(), context)?);
         }
         self.fold(row_of(of, shape, values))
+    }
+
+    /// Converts a `ROW(...)` or an `ARRAY[...]` of those that was compiled before its type was known. A literal in it is then read
+    /// once, as any other, and a stored text is seen to depend on it. Anything else is given back, to be converted as it runs.
+    pub fn row_by_fields(&mut self, typed: Typed, to: Type) -> Result<Result<Expr, Typed>> {
+        let row_type = to.element().unwrap_or(to);
+        let is_untyped = typed.of.element().unwrap_or(typed.of) == Type::record();
+        let Some(shape) = row_type.shape().filter(|_| is_untyped) else { return Ok(Err(typed)) };
+        let written = known_shape(&typed).filter(|it| it.len() == shape.len());
+        let constants = |values: &mut dyn Iterator<Item = &Value>| Vec::from_iter(values.cloned().map(Expr::Constant));
+        let parts = match typed.expr {
+            Expr::Constant(Value::Record(row)) if written.is_some() => constants(&mut row.fields()),
+            Expr::Builtin(row) if written.is_some() && row.name == "row" => row.arguments.into_iter().skip(1).collect(),
+            Expr::Constant(Value::Array(rows)) if rows.len() <= WRITTEN_ROWS_MAX => constants(&mut rows.iter()),
+            Expr::Array(rows) => rows,
+            expr => {
+                if !matches!(expr, Expr::Constant(Value::Null)) {
+                    self.bind_labels(row_type);
+                }
+                return Ok(Err(Typed { expr, ..typed }));
+            }
+        };
+        self.count_nodes(parts.len())?;
+        let mut converted = Vec::new();
+        let Some(written) = written else {
+            for row in parts {
+                converted.push(self.convert(Typed::new(row, Type::record()), row_type, CastContext::Procedural)?);
+            }
+            return self.fold(Expr::Array(converted)).map(Ok);
+        };
+        for ((expr, from), field) in parts.into_iter().zip(written.iter()).zip(shape.iter()) {
+            let is_literal = from.of == Type::Text && matches!(expr, Expr::Constant(_));
+            let typed = Typed::new(expr, if is_literal { Type::Unknown } else { from.of });
+            // A default whose label has gone must fail only the writes that take it.
+            let value = match Error::apart(self.convert(typed, field.of, CastContext::Procedural))? {
+                Err(error) if is_literal => Expr::Fail(error),
+                value => value?,
+            };
+            converted.push(self.fit(value, Type::Unknown, field.modifier.plain(), CastContext::Assignment)?);
+        }
+        self.fold(row_of(row_type, shape, converted)).map(Ok)
+    }
+
+    /// For a value of this type that may be read from any text: what it means goes by every label.
+    fn bind_labels(&mut self, of: Type) {
+        if self.bindings.is_none() {
+            return;
+        }
+        let of = of.element().unwrap_or(of);
+        of.user().iter().flat_map(|it| it.labels()).for_each(|label| self.bind(|| Binding::Name(label.name.clone())));
+        of.shape().iter().flat_map(|shape| shape.iter()).for_each(|field| self.bind_labels(field.of));
     }
 
     /// A [`Build`] that gives the row itself.

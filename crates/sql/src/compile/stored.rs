@@ -30,8 +30,8 @@ pub enum Binding {
     Place(usize),
     /// A string, or a name that becomes a key in JSON.
     Text(String),
-    /// A string that has been read as a `timestamptz`, or as an array of those.
-    Moment(Value),
+    /// A string that has been read as a `timestamptz`, or as a type that has one in it.
+    Moment(Value, Type),
     /// A cast that was not written. A quoted literal is cast from `Unknown`.
     Conversion(Type, Type),
     /// The type of a column of a view's result, or of `USING`.
@@ -42,6 +42,8 @@ pub enum Binding {
     Type(u32),
     /// A string that has turned out to be a label of an enum, by its rank.
     Label(i64),
+    /// A label that a string may turn out to be when the text runs.
+    Name(String),
     /// A field of a row, by its place.
     Field(usize, Type),
 }
@@ -59,6 +61,8 @@ pub enum Setting {
     NewValue(Type),
     /// As a condition on a row of this table.
     Row(Arc<Table>),
+    /// As the value of a generated column of this table, which has this type.
+    Generated(Arc<Table>, Type),
     /// As the `WHEN` of a trigger on this table.
     Change(Arc<Table>),
     /// As a check of a domain over this type.
@@ -198,11 +202,11 @@ impl Compiler<'_> {
         self.rebind_string(text, Binding::Relation(serial));
     }
 
-    pub fn bind_moment(&mut self, literal: &Value, moment: &Value) {
+    pub fn bind_moment(&mut self, literal: &Value, moment: &Value, of: Type) {
         let Some(text) = literal.as_str() else { return };
-        self.rebind_string(text, Binding::Moment(moment.clone()));
+        self.rebind_string(text, Binding::Moment(moment.clone(), of));
         // The same words may stand in several places, so this tells which of them it was.
-        self.bind(|| Binding::Moment(moment.clone()));
+        self.bind(|| Binding::Moment(moment.clone(), of));
     }
 
     /// Compiles a text from the catalog.
@@ -250,7 +254,7 @@ impl Compiler<'_> {
                 return self.under_search_path(search_path, |it| it.domain_condition(source, slot, *of).map(drop));
             }
             Setting::Value | Setting::ValueOf(_) | Setting::NewValue(_) => vec![],
-            Setting::Row(table) => vec![self.table_relation(table, None)?],
+            Setting::Row(table) | Setting::Generated(table, _) => vec![self.table_relation(table, None)?],
         };
         super::spend_on_parsing(source, self.catalog.access)?;
         let written = parse_expression(source)?;
@@ -258,13 +262,14 @@ impl Compiler<'_> {
         self.isolated(relations, clause, |compiler| {
             compiler.under_search_path(search_path, |compiler| {
                 let typed = compiler.expr(&written)?;
-                match *setting {
-                    Setting::ValueOf(of) => compiler.settle(typed, Some(of)).map(drop),
-                    Setting::NewValue(of) if of.element().unwrap_or(of) == Type::Timestamptz => {
-                        compiler.cast(typed, of, CastContext::Assignment).map(drop)
-                    }
-                    _ => Ok(()),
-                }
+                let is_open = [Type::Unknown, Type::record()].contains(&typed.of.element().unwrap_or(typed.of));
+                let wanted = match *setting {
+                    Setting::ValueOf(of) if is_open => of,
+                    Setting::Generated(_, of) if is_open && of.user().is_some() => of,
+                    Setting::NewValue(of) if super::assumptions::has_moment(of) => of,
+                    _ => return Ok(()),
+                };
+                compiler.cast(typed, wanted, CastContext::Assignment).map(drop)
             })
         })
     }

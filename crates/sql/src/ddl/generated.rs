@@ -14,11 +14,12 @@ pub fn define(table: &mut Table, columns: &[(usize, &str)], catalog: &mut Catalo
     if columns.is_empty() {
         return Ok(());
     }
-    let (path, row) = (search_path(catalog.access), Setting::Row(Arc::new(table.clone())));
+    let (path, before) = (search_path(catalog.access), Arc::new(table.clone()));
     for &(at, source) in columns {
         let (reads, literals) = examine_generation(table, source, path.as_deref(), catalog.access)?;
         texts::require_lasting(literals, catalog)?;
-        let source = texts::pin_written(source, &row, Some(IndexForm::SEARCH_PATH), catalog)?;
+        let setting = Setting::Generated(before.clone(), table.columns[at].of);
+        let source = texts::pin_written(source, &setting, Some(IndexForm::SEARCH_PATH), catalog)?;
         table.columns[at].generation = Some(Generation { source, reads });
     }
     let mut read = table.generations().flat_map(|(_, it)| &it.reads).map(|&at| &table.columns[at]);

@@ -17,6 +17,7 @@ mod generated;
 mod grant;
 mod index;
 mod index_form;
+mod indexed_types;
 mod namespace;
 mod owner;
 mod ownership;

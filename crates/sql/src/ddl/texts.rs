@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
-use tidemark_value::{Element, Type, Zone, wire};
+use tidemark_value::{Zone, wire};
 
 use crate::catalog::{Catalog, PUBLIC, Signature, Table, full_name, literal, own_name, parse_name, quoted};
 use crate::compile::{Binding, Meaning, Setting, literals_of_table, meaning, meaning_as_written};
@@ -96,14 +96,16 @@ fn pin_moments(source: &str, setting: &Setting, path: Option<&str>, catalog: &mu
     }
     // If it does not compile, the caller has better words for that.
     let wanted = meaning_as_written(source, setting, path, zone.clone(), catalog.access)?;
-    let moments =
-        wanted.bindings.iter().filter_map(|it| if let Binding::Moment(value) = it { Some(value) } else { None });
-    let moments = BTreeSet::from_iter(moments.map(ToString::to_string));
+    let moments = wanted.bindings.iter().filter_map(|it| match it {
+        Binding::Moment(value, of) => Some((*of, value.to_string())),
+        _ => None,
+    });
+    let moments = BTreeSet::from_iter(moments);
+    let types = BTreeSet::from_iter(moments.iter().map(|(of, _)| *of));
     let edit = |(range, word)| {
         let Word::String(text) = word else { return None };
-        let read = |of| wire::read_text(of, &text).ok();
-        let shown = read(Type::Timestamptz).or_else(|| read(Type::Array(Element::Timestamptz)))?.to_string();
-        moments.contains(&shown).then(|| (range, literal(&shown)))
+        let mut readings = types.iter().filter_map(|&of| Some((of, wire::read_text(of, &text).ok()?.to_string())));
+        readings.find(|it| moments.contains(it)).map(|(_, shown)| (range, literal(&shown)))
     };
     let edits = Vec::from_iter(words(source)?.into_iter().filter_map(edit));
     // Here it would mean the same without offsets, but not to a client in another zone that is shown the text.
@@ -397,7 +399,11 @@ impl Holder {
             }),
             Self::Generation { table, at, .. } => catalog.table(table)?.and_then(|table| {
                 let source = &table.columns[*at].generation.as_ref()?.source;
-                Some(text(source, Setting::Row(table.clone()), &Some(IndexForm::SEARCH_PATH.to_owned())))
+                Some(text(
+                    source,
+                    Setting::Generated(table.clone(), table.columns[*at].of),
+                    &Some(IndexForm::SEARCH_PATH.to_owned()),
+                ))
             }),
             Self::Index { table, name, at } => catalog.table(table)?.and_then(|table| {
                 let source = table.indexes.iter().find(|index| index.name == *name)?.texts().nth(*at)?;

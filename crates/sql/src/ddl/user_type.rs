@@ -6,7 +6,7 @@ use tidemark_value::{Field, Modifier, Type};
 
 use super::dependents::{Removal, objects_depend};
 use super::texts::Watch;
-use super::{Statement, column, domain, excuse, missing, owner, rename, table};
+use super::{Statement, column, domain, excuse, indexed_types, missing, owner, rename, table};
 use crate::catalog::{Catalog, StoredType, TypeKind, full_name, literal, name_beside, own_name, quoted, uses_type};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::Word;
@@ -29,6 +29,7 @@ pub fn run(written: &TypeStatement, statement: &mut Statement, catalog: &mut Cat
         TypeStatement::Alter { name, is_domain, change } => {
             let stored = find(name, *is_domain, catalog)?
                 .ok_or_else(|| missing(sqlstate::UNDEFINED_OBJECT, "type", &name.to_string()))?;
+            indexed_types::require_unaffected(&stored, change, catalog)?;
             alter(stored, change, statement, catalog)?;
             Ok(match change {
                 TypeChange::Comment(_) => Tag::Comment,

@@ -1,0 +1,83 @@
+//! Refuses a change to a type that could change what an index computes for a stored row.
+//!
+//! An entry is computed again in order to be deleted, so it would stay for good. [`Watch`](super::texts::Watch) follows what an
+//! index's own texts spell out. This sees to the bodies of its functions, and to the one test that counts a row's fields.
+
+use tidemark_value::{Modifier, Value};
+
+use super::texts::Holder;
+use crate::catalog::{Catalog, Dependency, Function, Index, IndexForm, StoredType, Table, type_key, uses_type};
+use crate::compile::{Binding, Setting, compile_function, formulas_of, meaning};
+use crate::error::{Error, Result};
+use crate::plan::Expr;
+use crate::syntax::schema_tree::Renaming;
+use crate::syntax::type_tree::TypeChange;
+use crate::syntax::{Word, words};
+
+/// Only by one of these can a function tell that a label has been added, or that a domain has other constraints.
+const LISTING_OR_CATCHING: [&str; 4] = ["enum_first", "enum_last", "enum_range", "exception"];
+
+pub fn require_unaffected(stored: &StoredType, change: &TypeChange, catalog: &mut Catalog) -> Result {
+    let changes_values = match change {
+        TypeChange::RenameLabel { .. } | TypeChange::Fields(_) | TypeChange::Rename(Renaming::Column { .. }) => true,
+        TypeChange::Owner(_) | TypeChange::Comment(_) | TypeChange::Rename(_) | TypeChange::SetDefault(_) => {
+            return Ok(());
+        }
+        _ => false,
+    };
+    for table in catalog.tables()? {
+        for index in table.indexes.iter().filter(|index| index.is_in_force() && index.has_texts()) {
+            let mut is_affected =
+                matches!(change, TypeChange::Fields(_)) && needs_every_field(&table, index, stored, catalog)?;
+            for function in functions_of(&table, index, catalog)? {
+                is_affected |= (changes_values || lists_or_catches(&function)) && uses(&function, stored, catalog)?;
+            }
+            if is_affected {
+                let holder = Holder::Index { table: table.name.clone(), name: index.name.clone(), at: 0 };
+                return Err(holder.refusal("a change to a type"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether it has `IS NOT NULL` on a value of the type, which no stored value passes once there is a new field.
+fn needs_every_field(table: &Table, index: &Index, stored: &StoredType, catalog: &mut Catalog) -> Result<bool> {
+    let is_test = |part: &Expr| {
+        let Expr::Builtin(builtin) = part else { return false };
+        builtin.name == "null test"
+            && builtin.function.arguments[0].user().is_some_and(|it| it.oid == stored.oid() || it.is_pseudo())
+            && builtin.arguments[1].as_constant() == Some(&Value::Bool(false))
+    };
+    let formulas = formulas_of(table, index, catalog.access)?;
+    Ok(formulas.expressions.iter().chain(&formulas.predicate).any(|expr| expr.has_part(&is_test)))
+}
+
+fn functions_of(table: &Table, index: &Index, catalog: &mut Catalog) -> Result<Vec<Function>> {
+    let (row, mut functions) = (Setting::Row(table.clone().into()), Vec::new());
+    for source in index.texts() {
+        for binding in meaning(source, &row, Some(IndexForm::SEARCH_PATH), catalog.access)?.bindings {
+            if let Binding::Function(called) = binding {
+                functions.extend(catalog.functions(&called.name)?.into_iter().filter(|it| it.signature() == called));
+            }
+        }
+    }
+    Ok(functions)
+}
+
+fn lists_or_catches(function: &Function) -> bool {
+    let is_one = |word: &Word| LISTING_OR_CATCHING.iter().any(|it| word.is(it));
+    words(&function.body).map_or(true, |words| words.iter().any(|(_, word)| is_one(word)))
+}
+
+fn uses(function: &Function, stored: &StoredType, catalog: &mut Catalog) -> Result<bool> {
+    let arguments = function.arguments.iter().map(|it| it.of);
+    if arguments.chain(function.results.iter().map(|it| it.1)).any(|of| uses_type((of, Modifier::None), stored.oid())) {
+        return Ok(true);
+    }
+    let function = Function { search_path: Some(IndexForm::SEARCH_PATH.to_owned()), ..function.clone() };
+    let mut read = Vec::new();
+    // What it has read so far counts even if it no longer compiles.
+    let _ = Error::apart(compile_function(&function, Default::default(), catalog.access, &mut read))?;
+    Ok(read.iter().any(|it| matches!(it, Dependency::Entry { key, .. } if *key == type_key(&stored.name))))
+}
