@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import resource
 import subprocess
 import tempfile
 from pathlib import Path
@@ -27,6 +28,7 @@ __all__ = [
     "BIN",
     "LOST",
     "attempt",
+    "cap_memory",
     "cluster",
     "connect",
     "connect_node",
@@ -63,3 +65,9 @@ def cluster(toml, *options):
 
 def tidemark(folder, *words, **options):
     return subprocess.run([BIN, *words, "--dir", folder], capture_output=True, text=True, **options)
+
+
+def cap_memory(node):
+    """For a script that watches a node outgrow its budget, in case it is too late to stop it. Returns the node."""
+    resource.prlimit(node["pid"], resource.RLIMIT_DATA, (6 << 30, 6 << 30))
+    return node

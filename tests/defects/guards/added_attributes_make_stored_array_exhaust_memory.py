@@ -16,7 +16,7 @@ import signal
 import threading
 import time
 
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cap_memory, cluster, connect, not_staged, sql, verdict
 
 BUDGET_MIB = 1280
 
@@ -39,7 +39,7 @@ def read(seconds):
 
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (folder, sites):
-    node, admin = sites["A"]["nodes"][0], connect(sites["A"])
+    node, admin = cap_memory(sites["A"]["nodes"][0]), connect(sites["A"])
     sql(admin, "CREATE USER auditor PASSWORD 'a long secret' IN ROLE tidemark_reader")
     sql(admin, "CREATE TYPE spot AS (bay integer); CREATE TABLE plans (id integer PRIMARY KEY, spots spot[])")
     sql(admin, "INSERT INTO plans VALUES (1, array_fill(ROW(1)::spot, ARRAY[300000]))")

@@ -18,7 +18,7 @@ import signal
 import threading
 import time
 
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cap_memory, cluster, connect, not_staged, sql, verdict
 
 BUDGET_MIB = 1280
 
@@ -51,7 +51,7 @@ def run(text):
 
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (folder, sites):
-    node = sites["A"]["nodes"][0]
+    node = cap_memory(sites["A"]["nodes"][0])
     control = run(nested("ROW(%s)"))
     if not (control[1] < BUDGET_MIB / 2):
         not_staged(f"without the arrays: {control}")

@@ -16,7 +16,7 @@ import signal
 import threading
 import time
 
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cap_memory, cluster, connect, not_staged, sql, verdict
 
 BUDGET_MIB, LEVELS = 1280, 60
 
@@ -31,14 +31,14 @@ def run(first_step):
     answers, connection = ["no answer yet"], connect(sites["A"], user="desk", password="a long secret")
     thread = threading.Thread(target=lambda: answers.append(attempt(connection, text)), daemon=True)
     thread.start()
-    deadline = time.monotonic() + 25
+    deadline = time.monotonic() + 120
     while thread.is_alive() and peak_mib() <= 1.5 * BUDGET_MIB and time.monotonic() < deadline:
         time.sleep(0.01)
     return answers[-1], peak_mib()
 
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (folder, sites):
-    node = sites["A"]["nodes"][0]
+    node = cap_memory(sites["A"]["nodes"][0])
     sql(connect(sites["A"]), "CREATE USER desk PASSWORD 'a long secret' IN ROLE tidemark_writer")
     control = run("PERFORM 1")
     if not (control[1] < BUDGET_MIB / 2):

@@ -15,7 +15,7 @@ import os
 import signal
 import time
 
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cap_memory, cluster, connect, not_staged, sql, verdict
 
 BUDGET_MIB, BLOCKS = 1280, 60
 STEPS = "PERFORM random() > 2 AND random()::text = repeat('x', 500000); " * 100
@@ -27,7 +27,7 @@ def rss_mib():
 
 def run(first_step):
     """The blocks' answers, and what the node has once their connection is closed."""
-    answers, connection, deadline = set(), connect(sites["A"], user="nobody", password="a long secret"), time.monotonic() + 20
+    answers, connection, deadline = set(), connect(sites["A"], user="nobody", password="a long secret"), time.monotonic() + 120
     for number in range(BLOCKS):
         if rss_mib() <= 1.5 * BUDGET_MIB and time.monotonic() < deadline:
             answers.add(attempt(connection, f"DO $$ BEGIN {first_step % number}; {STEPS} END $$"))
@@ -37,7 +37,7 @@ def run(first_step):
 
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (folder, sites):
-    node = sites["A"]["nodes"][0]
+    node = cap_memory(sites["A"]["nodes"][0])
     sql(connect(sites["A"]), "CREATE USER nobody PASSWORD 'a long secret'")
     control = run("PERFORM %d")
     if not (control[1] < BUDGET_MIB / 2):

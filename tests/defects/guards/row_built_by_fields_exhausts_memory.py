@@ -17,7 +17,7 @@ import signal
 import threading
 import time
 
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cap_memory, cluster, connect, not_staged, sql, verdict
 
 BUDGET_MIB, FIELDS = 1280, range(80)
 BLOCK = """DO $$ DECLARE r record; large text := repeat('x', 30000000); BEGIN
@@ -41,7 +41,7 @@ def run(steps, seconds):
 
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (folder, sites):
-    node = sites["A"]["nodes"][0]
+    node = cap_memory(sites["A"]["nodes"][0])
     sql(connect(sites["A"]), "CREATE USER nobody PASSWORD 'a long secret'")
     control = run("r := ROW({});".format(", ".join("large" for _ in FIELDS)), 2)
     if not (control[1] < BUDGET_MIB / 2):

@@ -14,15 +14,15 @@ The control makes as many of the same tables as it can in 5 s and counts their r
 import itertools
 import time
 
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cap_memory, cluster, connect, not_staged, sql, verdict
 
 NUMBERS = itertools.count()
 
 
-def churn(query, seconds):
+def churn(query, tables):
     """How many tables it has made, and what the last gave."""
-    desk, deadline, count, answer = connect(sites["A"], user="desk", password="a long secret"), time.monotonic() + seconds, 0, []
-    while time.monotonic() < deadline and isinstance(answer, list) and rss_mib() < 2500:
+    desk, count, answer = connect(sites["A"], user="desk", password="a long secret"), 0, []
+    while count < tables and isinstance(answer, list) and rss_mib() < 2500:
         count, number = count + 1, next(NUMBERS)
         columns = ", ".join(f'"{number}_{i}_{chr(127) * 52}" integer' for i in range(1500))
         answer = attempt(desk, f"BEGIN; CREATE TEMP TABLE t ({columns}); {query}")
@@ -36,7 +36,7 @@ def rss_mib():
 
 
 with cluster("[sites]\nA = 1\n", "--memory", "1280") as (folder, sites):
-    node, admin = sites["A"]["nodes"][0], connect(sites["A"])
+    node, admin = cap_memory(sites["A"]["nodes"][0]), connect(sites["A"])
     sql(admin, "CREATE USER desk PASSWORD 'a long secret' IN ROLE tidemark_writer")
     sql(admin, "CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'")
     for table in ["berths", "bookings"]:
@@ -44,11 +44,11 @@ with cluster("[sites]\nA = 1\n", "--memory", "1280") as (folder, sites):
             admin,
             f"CREATE TABLE {table} (id integer PRIMARY KEY); CREATE TRIGGER touch BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION touch()",
         )
-    made, _ = churn("SELECT count(*) FROM t", 5)
+    made, _ = churn("SELECT count(*) FROM t", 150)
     before, control = rss_mib(), attempt(admin, "INSERT INTO berths VALUES (1)")
     if control != 1:
         not_staged(f"the control gave {control}")
-    count, last = churn("SELECT to_jsonb(t) FROM t", 40)
+    count, last = churn("SELECT to_jsonb(t) FROM t", 1200)
     time.sleep(1)
     written = attempt(admin, "ALTER TABLE bookings ADD COLUMN teu integer; INSERT INTO bookings VALUES (1)")
     grown = rss_mib() - before

@@ -74,12 +74,15 @@ def back_up(folder, name, idle_max, *options):
 with cluster(TOML, "--memory", "1280") as (folder, sites):
     a = connect(sites["A"])
     sql(a, "CREATE TABLE slots (port text, id integer, sold boolean, PRIMARY KEY (port, id))")
-    for first in range(0, ROWS, STEP):
-        sql(a, f"INSERT INTO slots SELECT 'A', g, false FROM generate_series({first}, {first + STEP - 1}) g")
     sql(connect(sites["B"]), "INSERT INTO slots VALUES ('B', 1, true)")
-    code, seconds, said = back_up(folder, "whole", "3s")
-    if code or seconds < 4:
-        not_staged(f"the whole backup took {seconds:.0f} s: {said}")
+    rows, seconds = 0, 0
+    # A must take well over B's 3 s to read, on any machine.
+    while seconds < 5:
+        for first in range(rows, rows := rows + ROWS, STEP):
+            sql(a, f"INSERT INTO slots SELECT 'A', g, false FROM generate_series({first}, {first + STEP - 1}) g")
+        code, seconds, said = back_up(folder, f"whole-{rows}", "3s")
+        if code or rows > 10 * ROWS:
+            not_staged(f"the whole backup took {seconds:.0f} s: {said}")
     tidemark(folder, "fault", "kill", "C").check_returncode()
     code, seconds, said = back_up(folder, "patient", None, "--without", "C")
     if code:

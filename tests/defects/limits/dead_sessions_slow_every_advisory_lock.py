@@ -50,7 +50,10 @@ with cluster("[sites]\nA = 3\n", "--memory", "1280") as (folder, sites):
     leading = leader(folder, "A", site["nodes"])
     doomed = next(node for node in site["nodes"] if node != leading)
     workers = [connect_node(site, leading) for _ in range(WORKERS)]
-    control = measure()
+    # A slow machine, or a debug build, cannot serve so many even before any session has died.
+    while ((control := measure())[0] >= 0.4 or control[3]) and len(workers) > WORKERS // 8:
+        for _ in range(len(workers) // 2):
+            workers.pop().close()
     if not (control[0] < 0.4 and not control[3]):
         not_staged(f"the control gave {control}")
     holders, deadline = [], time.monotonic() + 90
@@ -63,5 +66,5 @@ with cluster("[sites]\nA = 3\n", "--memory", "1280") as (folder, sites):
     after = measure()
     verdict(
         after[0] > 1.5 or after[3] > 0,
-        f"(p90 s, longest s, tries, failures) of {WORKERS} workers were {control} at first, and {after} from 25 s after the death of {len(holders)} holders",
+        f"(p90 s, longest s, tries, failures) of {len(workers)} workers were {control} at first, and {after} from 25 s after the death of {len(holders)} holders",
     )

@@ -1,7 +1,7 @@
 """A port with time to spare holds back its own local bookings, and refuses many with `53T01`, because the owner to which it
 forwards other clients' blocks is overloaded.
 
-A is given one core, and B the rest. B has a crowd whose blocks write A's rows, and one desk that writes B's own. A's own
+A is given one core, and B up to three others. B has a crowd whose blocks write A's rows, and one desk that writes B's own. A's own
 clients overload A.
 
 Class: promise
@@ -41,7 +41,7 @@ def cpu_seconds(pid):
     return sum(map(int, open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
-def beside(clients_at_a):
+def beside(clients_at_a, clients_at_b):
     """Returns the share of the desk's bookings that were refused or took over 0.1 s, and what was seen."""
     is_over, answers, pid = threading.Event(), [], sites["B"]["nodes"][0]["pid"]
 
@@ -51,7 +51,7 @@ def beside(clients_at_a):
                 time.sleep(0.3)
 
     clients = [(connect_node(sites["A"], sites["A"]["nodes"][n % 3]), ["SELECT book()"]) for n in range(clients_at_a)]
-    clients += [(connect(sites["B"]), BLOCK) for _ in range(600)]
+    clients += [(connect(sites["B"]), BLOCK) for _ in range(clients_at_b)]
     threads, desk = [threading.Thread(target=crowd, args=it) for it in clients], connect(sites["B"])
     [thread.start() for thread in threads]
     try:
@@ -71,13 +71,17 @@ def beside(clients_at_a):
     ), f"{refused} of B's {len(answers)} local bookings got 53T01 and {slow} took over 0.1 s, and B used {busy:.0%} of a core"
 
 
-first, *rest = sorted(os.sched_getaffinity(0))
+first, *rest = sorted(os.sched_getaffinity(0))[:4]
 if not rest:
     not_staged("it needs two cores")
 with cluster(TOML, "--memory", "256") as (folder, sites):
     sql(connect(sites["A"]), SCHEMA)
     [pin(node["pid"], {first}) for node in sites["A"]["nodes"]], pin(sites["B"]["nodes"][0]["pid"], rest), pin(os.getpid(), rest)
-    control, seen = beside(0), beside(240)
+    # B must have time to spare, also on a slow machine or in a debug build.
+    for crowd_size in (600, 300, 150, 75):
+        if (control := beside(0, crowd_size))[0] <= 0.07:
+            break
+    seen = beside(240, crowd_size)
 if control[0] > 0.07:
     not_staged(f"in the control {control[1]}")
 verdict(seen[0] > 0.15, f"with A overloaded {seen[1]}; with A at ease {control[1]}")

@@ -20,7 +20,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cap_memory, cluster, connect, not_staged, sql, verdict
 
 if sys.argv[1:] != ["inside"]:
     inside = (
@@ -40,6 +40,7 @@ def peak_after_notifying():
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET)) as (folder, sites):
     site = sites["A"]
+    cap_memory(site["nodes"][0])
     writer = connect(site)
     sql(writer, "CREATE USER terminal PASSWORD 'secret' IN ROLE tidemark_reader")
     pool = ThreadPoolExecutor(32)
