@@ -149,6 +149,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Partial, expression and covering indexes](index-forms.md)
 - [Reports and loaders](reports-and-loaders.md)
 - [Enums, domains and composite types](user-types.md)
+- [The size of composite values](composite-sizes.md)
 - [Triggers, handlers and dynamic SQL](triggers.md)
 - [The new features against PostgreSQL, at length](new-features-at-random.md)
 - [Claims on rows](row-claims.md), and [LISTEN and NOTIFY](notifications.md)

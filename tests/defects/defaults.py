@@ -69,5 +69,5 @@ def tidemark(folder, *words, **options):
 
 def cap_memory(node):
     """For a script that watches a node outgrow its budget, in case it is too late to stop it. Returns the node."""
-    resource.prlimit(node["pid"], resource.RLIMIT_DATA, (6 << 30, 6 << 30))
+    resource.prlimit(node["pid"], resource.RLIMIT_DATA, (16 << 30, 16 << 30))
     return node

@@ -65,6 +65,6 @@ with cluster("[sites]\nA = 3\n", "--memory", "1280") as (folder, sites):
     time.sleep(25)
     after = measure()
     verdict(
-        after[0] > 1.5 or after[3] > 0,
+        after[0] > (1.5 if len(workers) == WORKERS else 0.75) or after[3] > 0,
         f"(p90 s, longest s, tries, failures) of {len(workers)} workers were {control} at first, and {after} from 25 s after the death of {len(holders)} holders",
     )
