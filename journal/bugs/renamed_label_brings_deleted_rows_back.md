@@ -8,7 +8,7 @@
 
 **Fix.** A change to a type is refused while a function of an index could see it (`ddl/indexed_types.rs`). That also guards the indexes that exist.
 
-**Siblings.** Renamed and added attributes. A new label or a domain's new constraint, for a function that lists labels or catches errors.
+**Siblings.** Renamed and added attributes, and the same for the columns of a table whose whole row is indexed. A rename of the type itself made every write fail. A new label or a domain's new constraint, for a function that lists labels or catches errors.
 
 **Cost.** Such an index must be dropped for the change, even if its function would have given the same. Entries that an earlier rename has left stay until the index is made again.
 

@@ -10,7 +10,6 @@ use crate::catalog::{Catalog, Dependency, Function, Index, IndexForm, StoredType
 use crate::compile::{Binding, Setting, compile_function, formulas_of, meaning};
 use crate::error::{Error, Result};
 use crate::plan::Expr;
-use crate::syntax::schema_tree::Renaming;
 use crate::syntax::type_tree::TypeChange;
 use crate::syntax::{Word, words};
 
@@ -19,8 +18,8 @@ const LISTING_OR_CATCHING: [&str; 4] = ["enum_first", "enum_last", "enum_range",
 
 pub fn require_unaffected(stored: &StoredType, change: &TypeChange, catalog: &mut Catalog) -> Result {
     let changes_values = match change {
-        TypeChange::RenameLabel { .. } | TypeChange::Fields(_) | TypeChange::Rename(Renaming::Column { .. }) => true,
-        TypeChange::Owner(_) | TypeChange::Comment(_) | TypeChange::Rename(_) | TypeChange::SetDefault(_) => {
+        TypeChange::RenameLabel { .. } | TypeChange::Fields(_) | TypeChange::Rename(_) => true,
+        TypeChange::Owner(_) | TypeChange::Comment(_) | TypeChange::SetDefault(_) => {
             return Ok(());
         }
         _ => false,
@@ -33,12 +32,30 @@ pub fn require_unaffected(stored: &StoredType, change: &TypeChange, catalog: &mu
                 is_affected |= (changes_values || lists_or_catches(&function)) && uses(&function, stored, catalog)?;
             }
             if is_affected {
-                let holder = Holder::Index { table: table.name.clone(), name: index.name.clone(), at: 0 };
-                return Err(holder.refusal("a change to a type"));
+                return Err(refusal(&table, index, "a change to a type"));
             }
         }
     }
     Ok(())
+}
+
+/// A table's row is a type too. A new name shows only to a function, and a new column to anything that has the whole row.
+pub fn require_row_unaffected(table: &Table, adds_column: bool, catalog: &mut Catalog) -> Result {
+    let is_row = |part: &Expr| {
+        let Expr::Builtin(builtin) = part else { return false };
+        builtin.function.result.user().is_some_and(|it| it.oid == table.row_type_oid())
+    };
+    for index in table.indexes.iter().filter(|index| index.is_in_force() && index.has_texts()) {
+        let calls = index.form.as_ref().is_some_and(|form| !form.functions.is_empty());
+        if (adds_column || calls) && has_part(table, index, &is_row, catalog)? {
+            return Err(refusal(table, index, if adds_column { "a new column" } else { "a rename" }));
+        }
+    }
+    Ok(())
+}
+
+fn refusal(table: &Table, index: &Index, what: &str) -> Error {
+    Holder::Index { table: table.name.clone(), name: index.name.clone(), at: 0 }.refusal(what)
 }
 
 /// Whether it has `IS NOT NULL` on a value of the type, which no stored value passes once there is a new field.
@@ -49,8 +66,12 @@ fn needs_every_field(table: &Table, index: &Index, stored: &StoredType, catalog:
             && builtin.function.arguments[0].user().is_some_and(|it| it.oid == stored.oid() || it.is_pseudo())
             && builtin.arguments[1].as_constant() == Some(&Value::Bool(false))
     };
+    has_part(table, index, &is_test, catalog)
+}
+
+fn has_part(table: &Table, index: &Index, is_meant: &impl Fn(&Expr) -> bool, catalog: &mut Catalog) -> Result<bool> {
     let formulas = formulas_of(table, index, catalog.access)?;
-    Ok(formulas.expressions.iter().chain(&formulas.predicate).any(|expr| expr.has_part(&is_test)))
+    Ok(formulas.expressions.iter().chain(&formulas.predicate).any(|expr| expr.has_part(is_meant)))
 }
 
 fn functions_of(table: &Table, index: &Index, catalog: &mut Catalog) -> Result<Vec<Function>> {

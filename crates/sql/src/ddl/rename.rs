@@ -27,7 +27,8 @@ pub fn relation(old: &str, new: &str, catalog: &mut Catalog) -> Result {
         catalog.require_no_type(new)?;
     }
     let (mut watch, mut companions) = (Watch::of_names(&[old, new], catalog)?, vec![]);
-    if catalog.table(old)?.is_some() {
+    if let Some(renamed) = catalog.table(old)? {
+        super::indexed_types::require_row_unaffected(&renamed, false, catalog)?;
         companions = table(old, new, catalog)?;
     }
     if let Some(view) = catalog.view(old)? {
@@ -56,6 +57,7 @@ pub fn column(mut table: Table, old: &str, new: &str, catalog: &mut Catalog) -> 
         let message = format!("column \"{new}\" of relation \"{name}\" already exists");
         return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
     }
+    super::indexed_types::require_row_unaffected(&table, false, catalog)?;
     let watch = Watch::of_columns(&table, catalog)?;
     new.clone_into(&mut table.columns[at].name);
     catalog.end_feed_cursors(&mut table)?;

@@ -103,7 +103,7 @@ impl LargeValues {
     #[inline(never)]
     pub fn add(&mut self, value: &Value) -> Checked<()> {
         self.values.push(value.clone());
-        self.bytes += value.footprint();
+        self.bytes += value.own_bytes();
         // A sweep goes through all the values, so it waits until they have grown by a fair part.
         if self.bytes < self.bytes_after_sweep + SWEEP_BYTES_MIN.max(self.bytes_after_sweep / 4) {
             return Ok(());
@@ -120,7 +120,7 @@ impl LargeValues {
         let mut addresses = HashSet::new();
         self.values.retain(|value| value.sharing().is_some_and(|sharing| addresses.insert(sharing.address)));
         self.values.retain(|value| value.sharing().is_some_and(|sharing| sharing.holders > 1));
-        self.bytes = self.values.iter().map(Value::footprint).sum();
+        self.bytes = self.values.iter().map(Value::own_bytes).sum();
         self.bytes_after_sweep = self.bytes;
     }
 }

@@ -771,6 +771,6 @@ fn effort(value: &Value) -> usize {
     match value {
         Value::Text(text) => text.len() / BYTES_PER_EIGHTH,
         Value::Null | Value::Bool(_) | Value::Int(_) => 0,
-        _ => (value.footprint() - size_of::<Value>()) / BYTES_PER_EIGHTH,
+        _ => (value.own_bytes() - size_of::<Value>()) / BYTES_PER_EIGHTH,
     }
 }
