@@ -22,4 +22,4 @@ The restore of format 12 cannot read that form, so before format 13 it is used o
 **A wrong guess.** Counting each label as 63 bytes when it is written looked simpler. But a label of quotes doubles at each level, so a safe count would have refused ordinary arrays.
 
 **What is left.** A value whose text has grown past 128 MiB cannot be sent whole, so `pg_dump` fails on it and a replication slot stops at it, with `54000`.
-An UPDATE of a row whose text has grown past 70 MiB must shorten it. A row that format 12 accepted is not restored if even its packed text is over 72 MiB, which takes over 36 MiB of `bytea` in composite values.
+An UPDATE that may change a value whose text has grown past 70 MiB must shorten it. A row that format 12 accepted is not restored if even its packed text is over 72 MiB, which takes over 36 MiB of `bytea` in composite values.

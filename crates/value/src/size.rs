@@ -8,6 +8,8 @@ use crate::Value;
 
 /// Covers a separator and quotes, or the length before a part of a [packed](crate::wire::exact_text) value.
 const PART_BYTES: usize = 3;
+/// How many times its memory a value can take as a packed text. The longest intervals come nearest.
+const PACKED_GROWTH_MAX: usize = 3;
 /// No statement may hold a value of this footprint, so its names are not counted.
 const COUNTED_BYTES_MAX: usize = 512 << 20;
 
@@ -45,10 +47,10 @@ impl Value {
         }
     }
 
-    /// What it counts for in a row that is written. That bounds the row in memory, in an answer and in a backup.
-    #[inline]
-    pub fn stored_weight(&self) -> usize {
-        if self.is_composite() { self.own_bytes().max(self.text_bytes()) } else { self.footprint() }
+    /// What a composite value takes in memory, or in a backup if that is more. There its text is packed if it is long.
+    pub fn saved_bytes(&self) -> usize {
+        let own = self.own_bytes();
+        self.text_bytes().clamp(own, PACKED_GROWTH_MAX * own)
     }
 
     /// What it counts for in a row that may be spilled, or sent to a client or to another node.

@@ -46,7 +46,6 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             }
             Alteration::AddColumn { column, constraints, .. } => {
                 let views = Watch::of_views(name, catalog)?;
-                super::indexed_types::require_row_unaffected(&table, true, catalog)?;
                 column::add(table, column, statement, catalog)?;
                 views.require_unchanged("a new column", catalog)?;
                 add_constraints(name, constraints, true, first_new, statement, catalog)?;

@@ -37,6 +37,7 @@ pub fn find(table: &Table, name: &str) -> Checked<usize> {
 }
 
 pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    super::indexed_types::require_row_unaffected(&table, true, catalog)?;
     let (old, added) = (table.clone(), table.columns.len());
     if added >= COLUMNS_MAX {
         return Err(too_many_parts().into());

@@ -129,6 +129,8 @@ impl<'run> Machine<'run> {
 /// Or to read it back.
 fn effort_to_spill(row: &[Value]) -> usize {
     // A composite value is encoded with all that its type has gained.
-    let effort = |value: &Value| if value.is_composite() { value.footprint() / super::BYTES_PER_EIGHTH } else { super::effort(value) };
+    let effort = |value: &Value| {
+        if value.is_composite() { value.footprint() / super::BYTES_PER_EIGHTH } else { super::effort(value) }
+    };
     8 + row.iter().map(|value| 4 + effort(value)).sum::<usize>()
 }

@@ -528,9 +528,13 @@ impl<'run> Machine<'run> {
 
     fn encode_value(&mut self, write: &Write) -> Result<Bytes> {
         // A dropped column's value stays in the row, but no backup has it, and no client could shorten it.
-        let values = write.table.visible_columns().map(|(at, _)| &self.row(write)[at]);
-        // A composite value from a backup has passed once, and may have grown with its type since.
-        let footprints = values.filter(|it| !(it.is_composite() && self.is_restoring_rows())).map(Value::stored_weight);
+        let footprints = write.table.visible_columns().map(|(at, _)| match &self.row(write)[at] {
+            plain if !plain.is_composite() => plain.footprint(),
+            // Both of these have passed once, and may have grown with their types since.
+            _ if self.is_restoring_rows() => 0,
+            kept if write.kind.change().is_some_and(|it| !it.may_change(at)) => kept.saved_bytes(),
+            new => new.own_bytes().max(new.text_bytes()),
+        });
         if footprints.sum::<usize>() > ROW_FOOTPRINT_MAX && !(write.table.has_wide_rows && self.is_restoring_rows()) {
             let message = format!("the values of one row exceed {} MiB", ROW_FOOTPRINT_MAX >> 20);
             let hint = format!(
