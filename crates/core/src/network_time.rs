@@ -20,7 +20,7 @@ const STEP_MAX: Duration = Duration::from_secs(1);
 const SETTLING_READINGS: u16 = 512;
 /// How long after its start a node may wait for another's reading, rather than lead by a wall clock that is in doubt.
 const DOUBT_MAX: Duration = Duration::from_secs(1);
-/// While it is ahead of a plausible wall clock, it loses one part in this many. Distant sites hear of a lead late, and
+/// While it is ahead of a plausible wall clock, it loses one part in this many, which [ages](NetworkTime::age) allow for. Distant sites hear of a lead late, and
 /// understate their lag for as long as it lasts. So once a clock that was 100 ms fast is set right, that ends in 0.8 s.
 const EASING: u64 = 8;
 
@@ -36,6 +36,8 @@ pub(crate) struct NetworkTime {
     provisional: Option<u64>,
     /// See [`Self::note_log`].
     undated_through: Option<Tick>,
+    /// The most that it has lost since any earlier time, less what it has been moved forward, and when it last lost any.
+    eased: (Duration, Tick),
     /// How many of [`SETTLING_READINGS`] are left.
     settling: u16,
     started: Moment,
@@ -51,6 +53,7 @@ impl NetworkTime {
             is_shared: false,
             provisional: None,
             undated_through: None,
+            eased: Default::default(),
             settling: 0,
             started: now,
             wall_read_at: now,
@@ -63,10 +66,12 @@ impl NetworkTime {
 
     /// How long ago `tick` was. If that cannot be told, it is all the time that there has been.
     pub fn age(self, now: Moment, tick: Tick) -> Duration {
-        self.at(now).since(if self.can_date(tick) { tick } else { Tick(0) })
+        let (lost, until) = self.eased;
+        let lost_since = lost.min(until.min(self.at(now)).since(tick) / (EASING as u32 - 1));
+        self.at(now).since(if self.can_date(tick) { tick } else { Tick(0) }) + lost_since
     }
 
-    pub fn can_date(self, tick: Tick) -> bool {
+    fn can_date(self, tick: Tick) -> bool {
         self.undated_through.is_none_or(|last| tick > last)
     }
 
@@ -122,6 +127,7 @@ impl NetworkTime {
         if !self.is_shared || time > own {
             let time = time.max(self.provisional.take().map_or(time, |offset| Tick(now.0.wrapping_add(offset))));
             (self.offset, self.is_shared) = (time.0.wrapping_sub(now.0), true);
+            self.eased.0 = self.eased.0.saturating_sub(time.since(own));
         }
     }
 
@@ -136,6 +142,11 @@ impl NetworkTime {
         if wall.since(own).max(own.since(wall)) <= LEAD_MAX {
             let eased = own.0.saturating_sub((now.0 / EASING).saturating_sub(before.0 / EASING));
             self.offset = eased.max(wall.0).wrapping_sub(now.0);
+            let time = self.at(now);
+            self.eased = match time < own {
+                true => (self.eased.0 + own.since(time), time),
+                false => (self.eased.0.saturating_sub(time.since(own)), self.eased.1),
+            };
         }
     }
 
@@ -231,6 +242,20 @@ mod tests {
             time.note_log(now + hour, stopped + hour);
             assert_eq!([stopped, stopped.next()].map(|tick| time.can_date(tick)), [is_dated, true]);
         }
+    }
+
+    #[test]
+    fn an_age_counts_what_the_time_has_lost_since() {
+        const SECOND: u64 = 1_000_000;
+        let mut time = NetworkTime::from_wall(Moment(0), Tick(0));
+        time.hear(Moment(0), Tick(8 * SECOND), Duration::ZERO);
+        let mut readings = Vec::new();
+        for now in (0..100).map(|seconds| Moment(seconds * SECOND)) {
+            time.follow_wall(now, Tick(now.0));
+            readings.push((now, time.at(now)));
+            assert!(readings.iter().all(|&(then, tick)| time.age(now, tick) == now.since(then)), "{now:?}");
+        }
+        assert_eq!(time.at(Moment(99 * SECOND)), Tick(99 * SECOND));
     }
 
     #[test]

@@ -99,9 +99,10 @@ impl View {
 
     pub(crate) fn is_recent_enough(&self, now: Moment, request: ReadRequest, at: Position) -> bool {
         let floor = request.freshness.floor(self.time.at(request.began));
-        let goes_by_clocks = request.freshness.max_lag.is_some() && !request.freshness.wants_present();
+        // No lag at all is for the leader to confirm.
+        let lag_max = request.freshness.max_lag.filter(|_| !request.freshness.wants_present());
         at >= floor
-            && (!goes_by_clocks || self.time.can_date(at.tick))
+            && lag_max.is_none_or(|most| self.time.age(request.began, at.tick) <= most)
             && (at >= request.previous || self.has_stalled(now, at))
     }
 

@@ -57,8 +57,9 @@ impl Transaction {
         let mut reads = self.confirmed_reads.clone();
         let has_read_more = reads.merge(interactive.map_or(read_on_view, |it| it.copies_read()));
         let freshness = Freshness { max_lag: demanded.max_lag.filter(|_| wants_present), after: None };
-        (has_read_more || may_read_more || is_fruitless_write && !self.has_seen_present && !is_at_grant)
-            .then_some(Doubt { reads, freshness, may_read_more })
+        // Only the leader knows how far the site's own rows have got.
+        let lacks_present = (wants_present || is_fruitless_write && !is_at_grant) && !self.has_seen_present;
+        (has_read_more || may_read_more || lacks_present).then_some(Doubt { reads, freshness, may_read_more })
     }
 
     /// The refusal, if it allows no lag and has read the rows of a writer that did not say how far it had answered.
