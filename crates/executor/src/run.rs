@@ -361,12 +361,12 @@ impl Run<'_> {
             unvalidated,
             shown,
             has_locked_counter,
+            locks_rows,
         } = self.execute(call, caller, context, access)?;
         let last_values = draws.are_used().then(|| draws.end_statement(access)).flatten().map(Box::new);
         if let Some(clock) = context.clock_reached {
             access.scratch().set(Bytes::from_static(CLOCK), Some(clock.0.to_be_bytes().to_vec().into()));
         }
-        let locks_rows = description.locks_rows;
         if locks_rows && call.read_only {
             return Err(errors::read_only("SELECT FOR UPDATE").into());
         }
@@ -526,6 +526,7 @@ fn fence_change(access: &mut dyn Access) -> Result<(), Stop> {
 fn empty_answer() -> tidemark_sql::Answer {
     let (description, rows, notices, unvalidated) = Default::default();
     tidemark_sql::Answer {
+        locks_rows: false,
         description,
         rows,
         spool: None,

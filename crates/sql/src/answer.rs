@@ -78,6 +78,8 @@ pub struct Answer {
     pub shown: Option<crate::counters::Shown>,
     /// Whether `FOR UPDATE` has found a row that it does not queue for, since it shows that row's counter.
     pub has_locked_counter: bool,
+    /// As in its description, and also by what was compiled only as it ran.
+    pub locks_rows: bool,
 }
 
 /// A row's key, and a value of its `_version`.

@@ -21,6 +21,7 @@ mod later;
 mod lazy;
 mod locks;
 mod told;
+mod undone;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -12,10 +12,10 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use tidemark_base::{Access, CatalogUses, FunctionUses, Stop};
-use tidemark_value::{Context, Type, Value, Zone};
+use tidemark_value::{Context, Shape, Type, Value, Zone};
 
 use crate::catalog::{Catalog, Dependencies, Dependency, Function};
-use crate::compile::{Compiled, compile_attached, compile_statement, failing_routine, trigger_callee};
+use crate::compile::{Compiled, Late, compile_attached, compile_statement, failing_routine, trigger_callee};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
 use crate::sampling::{Guesses, Oracle, Statistics};
@@ -34,6 +34,8 @@ pub struct Engine {
     routines: Cache<Callee, Arc<Routine>, Size>,
     /// The plans that other nodes have chosen, for replays. Each text comes after a hash of its guesses.
     replayed: Cache<OwnedPlanKey, Arc<Plan>, Size>,
+    /// By the id of a [step](Late): its last plan, with the shapes that the records had.
+    late_steps: Cache<u64, (Vec<Shape>, Arc<Plan>), Size>,
     pub(crate) statistics: Statistics,
     founder: String,
 }
@@ -89,6 +91,7 @@ impl Engine {
             plans: cache(),
             routines: cache(),
             replayed: cache(),
+            late_steps: cache(),
             statistics: Statistics::new(),
             founder: founder.to_owned(),
         }
@@ -260,11 +263,28 @@ impl Engine {
     pub(crate) fn run_compiled(
         &self,
         compiled: Compiled,
+        draws: Option<&mut Draws>,
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
         let plan = Plan { is_for_triggers: true, ..self.link(compiled, None, access)? };
-        run::run(&plan, self, [[]], Caller::default(), context, access)
+        run::run(&plan, self, [[]], Caller { draws, ..Caller::default() }, context, access)
+    }
+
+    /// For the step in a `frame` of slots.
+    pub(crate) fn late_plan(&self, late: &Late, frame: &[Value], access: &mut dyn Access) -> Result<Arc<Plan>> {
+        let shapes = late.shapes(frame);
+        if let Some((known, plan)) = self.late_steps.get(&late.id)
+            && known == shapes
+            && plan.dependencies.hold(access)?
+        {
+            return Ok(plan);
+        }
+        let plan = Arc::new(self.link(late.compile(&shapes, frame.len(), access)?, None, access)?);
+        if !plan.dependencies.all().iter().any(Dependency::is_uncommitted) {
+            self.late_steps.insert(late.id, (shapes, plan.clone()));
+        }
+        Ok(plan)
     }
 
     pub(crate) fn founder(&self) -> &str {
@@ -455,6 +475,12 @@ impl Equivalent<OwnedPlanKey> for PlanKey<'_> {
 impl<Key> Weighter<Key, Arc<Plan>> for Size {
     fn weight(&self, _: &Key, plan: &Arc<Plan>) -> u64 {
         (ENTRY_BYTES + plan.bytes) as u64
+    }
+}
+
+impl Weighter<u64, (Vec<Shape>, Arc<Plan>)> for Size {
+    fn weight(&self, id: &u64, (_, plan): &(Vec<Shape>, Arc<Plan>)) -> u64 {
+        self.weight(id, plan)
     }
 }
 

@@ -24,9 +24,11 @@ pub fn assigned(settings: Option<&ChangedSettings>) -> Option<Scope> {
 pub fn lifts_guard(scope: Scope, table: &Table) -> SqlError {
     let scope = scope.as_str();
     let message = format!("permission denied to narrow a view or a definer function to the scope '{scope}'");
-    fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_table(&table.name).with_hint(format!(
-        "Name the owners, or keep your role's scope. An administrator can ALTER ROLE ... SET {SCOPE} = '{scope}'."
-    ))
+    fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_table(crate::catalog::split_name(&table.name)).with_hint(
+        format!(
+            "Name the owners, or keep your role's scope. An administrator can ALTER ROLE ... SET {SCOPE} = '{scope}'."
+        ),
+    )
 }
 
 /// Whether a statement that names no owner means these rows.
@@ -49,7 +51,7 @@ pub fn require_whole(scope: Scope, table: &Table, what: &str, access: &dyn Acces
     let (owners, scope) = (list(&outside, access), scope.as_str());
     let message =
         format!("dropping {what} would destroy the values of {owners}, which are outside the scope '{scope}'");
-    Err(fail(sqlstate::NO_COPY_HELD, message).with_table(&table.name).with_hint(format!(
+    Err(fail(sqlstate::NO_COPY_HELD, message).with_table(crate::catalog::split_name(&table.name)).with_hint(format!(
         "Run the whole migration after SET {SCOPE} = 'all'. To copy values at every site first, use `tidemark each`."
     )))
 }
@@ -88,7 +90,7 @@ pub fn not_held(scope: Scope, table: &Table, missing: &[OwnerId], access: &dyn A
         "The scope is '{}'. Under any scope, a condition on {column} stands for every owner that could pass it.",
         scope.as_str()
     );
-    fail(sqlstate::NO_COPY_HELD, message).with_table(name).with_detail(detail).with_hint(format!(
+    fail(sqlstate::NO_COPY_HELD, message).with_table(crate::catalog::split_name(name)).with_detail(detail).with_hint(format!(
         "Name the owners, as in WHERE {column} = '{site}'; or copy their rows to {site}, under [copies.{name}] in the cluster \
          file; or SET {SCOPE} to 'own' for the rows that this site writes, or to 'held' for all that it holds."
     ))

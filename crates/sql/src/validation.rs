@@ -422,7 +422,7 @@ pub fn first_duplicate(
 pub fn duplicated(index: &str, table: &Table, values: &str) -> SqlError {
     fail(sqlstate::UNIQUE_VIOLATION, format!("could not create unique index \"{index}\""))
         .with_detail(format!("Key {values} is duplicated."))
-        .with_table(&table.name)
+        .with_table(crate::catalog::split_name(&table.name))
         .with_constraint(index)
 }
 

@@ -37,6 +37,8 @@ pub struct ErrorFields {
     pub context: Option<String>,
     #[n(6)]
     pub table: Option<String>,
+    #[n(10)]
+    pub schema: Option<String>,
     #[n(7)]
     pub column: Option<String>,
     #[n(8)]
@@ -57,6 +59,7 @@ impl SqlError {
             position: None,
             context: None,
             table: None,
+            schema: None,
             column: None,
             constraint: None,
             notices: None,
@@ -86,8 +89,8 @@ impl SqlError {
         self
     }
 
-    pub fn with_table(mut self, table: impl Into<String>) -> Self {
-        self.table = Some(clip(table.into()));
+    pub fn with_table(mut self, (schema, table): (&str, &str)) -> Self {
+        (self.schema, self.table) = (Some(clip(schema.into())), Some(clip(table.into())));
         self
     }
 

@@ -250,7 +250,7 @@ impl Catalog<'_> {
         Ok(stored)
     }
 
-    pub(super) fn complete_both(&mut self, of: &mut Type, modifier: &mut Modifier) -> Result {
+    pub fn complete_both(&mut self, of: &mut Type, modifier: &mut Modifier) -> Result {
         *of = self.complete(*of)?;
         if let Modifier::Domain(domain) = modifier {
             *domain = self.type_with_oid(domain.oid, &domain.name)?.unwrap_or(*domain);

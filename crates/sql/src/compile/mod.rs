@@ -78,7 +78,7 @@ pub use routine::{compile_function, failing_routine};
 pub use row_value::shape_of;
 use scope::Scope;
 pub use seals::{require_sealed, seals_of};
-pub use step::Late;
+pub use step::{Late, Visible};
 pub use stored::meaning_as_written;
 pub use stored::{
     Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, is_of_identity, literals_of_argument,
@@ -241,11 +241,25 @@ pub fn compile_statement<'run>(
     oracle: Oracle<'run>,
     access: &'run mut dyn Access,
 ) -> Result<Compiled> {
-    spend_on_statement(text, access)?;
-    let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
     compiler.planning.oracle = oracle;
-    if let Statement::Data(_) | Statement::Explain(..) | Statement::Call(_) | Statement::CreateFrom { .. } = statement {
+    whole_statement(compiler, text, declared, None)
+}
+
+/// One that is written out in a function has that function's `parameters`.
+fn whole_statement(
+    mut compiler: Compiler,
+    text: &str,
+    declared: &[Type],
+    parameters: Option<&[(Slot, Type)]>,
+) -> Result<Compiled> {
+    spend_on_statement(text, compiler.catalog.access)?;
+    let statement = syntax::parse_statement(text)?;
+    if let Some(parameters) = parameters {
+        compiler.parameters = parameters.to_vec();
+    } else if let Statement::Data(_) | Statement::Explain(..) | Statement::Call(_) | Statement::CreateFrom { .. } =
+        statement
+    {
         let mut types = declared.iter().map(|&of| compiler.catalog.declared_type(of)).collect::<Result<Vec<_>>>()?;
         types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
         compiler.request_id = crate::request_id_in(text);

@@ -11,7 +11,7 @@ use super::variable::Place;
 use super::{Compiler, spend_on_parsing};
 use crate::catalog::{Dependency, Function, Language, Privilege, own_name, signature};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
-use crate::plan::{Data, Expr, Head, Routine, Rows, RowsAllowed, Step, Unit};
+use crate::plan::{Data, Expr, Fetching, Head, Routine, Rows, RowsAllowed, Step, Unit};
 use crate::role::Requirement;
 use crate::sampling::Oracle;
 use crate::syntax::tree::Statement;
@@ -229,7 +229,7 @@ impl Compiler<'_> {
             false => run(last),
             true => {
                 let body = vec![Step::Emit(results.iter().map(|place| place.slot).collect())];
-                Step::Loop { label: 0, head: Box::new(Head::Rows(Box::new(last))), body }
+                Step::Loop { label: 0, head: Box::new(Head::Rows(Box::new(last), Fetching::InBatches)), body }
             }
         };
         // Without a row the result is NULL, and not a row of NULLs.

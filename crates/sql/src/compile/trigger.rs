@@ -228,6 +228,11 @@ impl Compiler<'_> {
     }
 }
 
+/// That of the transition table whose rows `variable` has, if it has any.
+pub(super) fn transition_name(variable: &super::variable::Variable) -> Option<&str> {
+    variable.name.strip_prefix(TRANSITION).filter(|name| !name.is_empty())
+}
+
 pub fn not_a_trigger() -> crate::error::SqlError {
     unsupported("calling a trigger function by itself", "Trigger functions can only be called as triggers.")
 }

@@ -220,7 +220,9 @@ pub fn prove_check(table: &Table, check: &Check, statement: &mut Statement, cata
     let violation = |_: &[_]| {
         let message =
             format!("check constraint \"{}\" of relation \"{}\" is violated by some row", check.name, table.name);
-        fail(sqlstate::CHECK_VIOLATION, message).with_table(&table.name).with_constraint(&check.name)
+        fail(sqlstate::CHECK_VIOLATION, message)
+            .with_table(crate::catalog::split_name(&table.name))
+            .with_constraint(&check.name)
     };
     let holds_for_older_rows = column::satisfies_when_absent(table, check, statement, catalog)?;
     let rule = Rule {

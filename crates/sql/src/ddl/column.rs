@@ -236,7 +236,7 @@ fn prove_not_null(table: &mut Table, at: usize, statement: &mut Statement, catal
     let (name, relation) = (&table.columns[at].name.clone(), table.name.clone());
     let violation = |_: &[_]| {
         let message = format!("column \"{name}\" of relation \"{relation}\" contains null values");
-        fail(sqlstate::NOT_NULL_VIOLATION, message).with_table(&relation).with_column(name)
+        fail(sqlstate::NOT_NULL_VIOLATION, message).with_table(crate::catalog::split_name(&relation)).with_column(name)
     };
     let holds_for_older_rows = at >= table.older_columns && !table.is_null_in_older_rows(at);
     let rule = Rule {

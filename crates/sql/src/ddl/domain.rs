@@ -116,7 +116,7 @@ fn prove(
                 };
                 let message =
                     format!("column \"{}\" of table \"{}\" contains {problem}", column.name, own_name(&table.name));
-                fail(code, message).with_table(&table.name).with_column(&column.name)
+                fail(code, message).with_table(crate::catalog::split_name(&table.name)).with_column(&column.name)
             };
             let predicate = about_column(condition, &column.name)?;
             let rule =

@@ -58,6 +58,7 @@ pub use texts::pin;
 pub struct Statement<'run> {
     pub engine: &'run Engine,
     pub context: &'run mut Context,
+    pub draws: Option<&'run mut crate::Draws>,
     pub notices: &'run mut Vec<Notice>,
     pub unvalidated: &'run mut Vec<Validation>,
 }

@@ -107,7 +107,13 @@ pub fn fire_on_truncation(name: &str, is_before: bool, statement: &mut Statement
     let table = catalog.named_table(name)?;
     if table.triggers().iter().any(|it| it.events.contains(&Event::Truncate)) && !catalog.is_restoring {
         let compiled = compile_truncation(&table, is_before, catalog.access)?;
-        statement.notices.extend(statement.engine.run_compiled(compiled, statement.context, catalog.access)?.notices);
+        let answer = statement.engine.run_compiled(
+            compiled,
+            statement.draws.as_deref_mut(),
+            statement.context,
+            catalog.access,
+        )?;
+        statement.notices.extend(answer.notices);
     }
     Ok(())
 }

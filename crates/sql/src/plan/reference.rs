@@ -209,7 +209,9 @@ impl Reference {
     }
 
     fn violation(&self, message: String) -> SqlError {
-        fail(sqlstate::FOREIGN_KEY_VIOLATION, message).with_table(&self.child.name).with_constraint(&self.key.name)
+        fail(sqlstate::FOREIGN_KEY_VIOLATION, message)
+            .with_table(crate::catalog::split_name(&self.child.name))
+            .with_constraint(&self.key.name)
     }
 
     fn not_held(&self, table: &Table, owner: OwnerId, access: &dyn Access) -> SqlError {

@@ -75,7 +75,7 @@ pub const CAUGHT_FIELDS: usize = 8;
 pub struct Attempt {
     pub body: Vec<Step>,
     pub handlers: Vec<Handler>,
-    /// The first of the [`CAUGHT_FIELDS`].
+    /// The first of the [`CAUGHT_FIELDS`]. The slot after them says whether a `RAISE` gave the error.
     pub caught: Slot,
 }
 
@@ -90,6 +90,8 @@ pub struct Dynamic {
     pub text: Expr,
     pub arguments: Vec<Expr>,
     pub types: Vec<Type>,
+    /// What its text may name besides the catalog.
+    pub visible: Option<Box<crate::compile::Visible>>,
     pub taking: Taking,
     pub row_count: Slot,
 }
@@ -153,16 +155,25 @@ pub enum Head {
         found: Slot,
     },
     /// The statement runs to its end before the first turn.
-    Rows(Box<Rows>),
+    Rows(Box<Rows>, Fetching),
     /// A query that calls a user's function, and so runs only as far as the loop gets.
     Cursor(Box<Rows>),
-    /// With the slot of `FOUND`. It runs to its end before the first turn.
-    Executed(Dynamic, Slot),
+    /// With the slot of `FOUND`. It goes like one of those two.
+    Executed(Dynamic, Slot, Fetching),
     Elements {
         target: Target,
         array: Expr,
         found: Slot,
     },
+}
+
+/// Which of its rows a loop gets if its statement fails.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fetching {
+    /// `FOR`: those that PostgreSQL would have fetched by then.
+    InBatches,
+    /// `RETURN QUERY`: all.
+    AsMade,
 }
 
 pub struct Raise {

@@ -21,6 +21,7 @@ impl Machine<'_> {
             self.begin_recording();
         }
         self.spend(32)?;
+        let counters = self.draws.as_ref().map(|draws| draws.counters_set_now());
         self.access.begin_attempt();
         self.raised = None;
         let outcome = self.steps(&attempt.body, set);
@@ -36,7 +37,11 @@ impl Machine<'_> {
         let (Some(handler), Err(Error::Sql(error))) = (handler, &outcome) else {
             return self.record_all(written).and(outcome);
         };
-        if self.setvals > setvals {
+        let keeps_draws = match self.draws.as_deref().zip(counters) {
+            Some((draws, before)) => draws.keep_undone_draws(&before, self.access)?,
+            None => true,
+        };
+        if self.setvals > setvals || !keeps_draws {
             let what = "catching an error after setval, which would be undone";
             return Err(unsupported(what, "Call setval outside the block that has the handler.").into());
         }
@@ -49,16 +54,19 @@ impl Machine<'_> {
             .into_iter()
             .chain(texts.map(|it| it.as_deref().into()));
         (attempt.caught..).zip(fields).for_each(|(slot, value)| self.set(slot, value));
+        let is_raised = self.raised.take() == Some(error.code);
+        self.set(attempt.caught + CAUGHT_FIELDS, is_raised);
         self.steps(&handler.body, set)
     }
 
     /// The error whose fields are in the slots from `caught` on.
     #[cold]
-    pub fn caught_error(&mut self, caught: Slot) -> SqlError {
+    pub fn raise_again(&mut self, caught: Slot) -> SqlError {
         let texts: [Option<String>; CAUGHT_FIELDS] =
             std::array::from_fn(|at| self.slot(caught + at).as_str().map(str::to_owned));
         let [code, message, detail, hint, context, table, column, constraint] = texts;
         let code = code.as_deref().and_then(SqlState::parse).unwrap_or(sqlstate::INTERNAL_ERROR);
+        self.raised = Some(code).filter(|_| self.slot(caught + CAUGHT_FIELDS).as_bool() == Some(true));
         let mut error = fail(code, message.unwrap_or_default());
         (error.detail, error.hint, error.context) = (detail, hint, context);
         (error.table, error.column, error.constraint) = (table, column, constraint);

@@ -115,7 +115,19 @@ pub fn fetch(
     plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS));
     let (description, tag) = (plan.description.clone(), Tag::Select(rows.len() as u64));
     let (spool, cut, notices, won, unvalidated, shown) = Default::default();
-    Ok(Some(Answer { description, rows, spool, cut, tag, notices, won, unvalidated, shown, has_locked_counter: false }))
+    Ok(Some(Answer {
+        description,
+        rows,
+        spool,
+        cut,
+        tag,
+        notices,
+        won,
+        unvalidated,
+        shown,
+        has_locked_counter: false,
+        locks_rows: false,
+    }))
 }
 
 #[inline]

@@ -87,7 +87,7 @@ impl Machine<'_> {
         let message = format!("duplicate key value violates unique constraint \"{constraint}\"");
         let error = fail(sqlstate::UNIQUE_VIOLATION, message)
             .with_detail(format!("Key {values} already exists."))
-            .with_table(&write.table.name)
+            .with_table(crate::catalog::split_name(&write.table.name))
             .with_constraint(constraint);
         self.for_reader_of(&write.table, error)
     }
@@ -109,6 +109,9 @@ impl Machine<'_> {
             .map(|value| format!("{:.64}", tidemark_value::wire::excerpt(value, 64 * char::MAX.len_utf8())))
             .collect();
         let detail = format!("Failing row contains ({}).", values.join(", "));
-        self.for_reader_of(&write.table, error.with_table(&write.table.name).with_detail(detail))
+        self.for_reader_of(
+            &write.table,
+            error.with_table(crate::catalog::split_name(&write.table.name)).with_detail(detail),
+        )
     }
 }

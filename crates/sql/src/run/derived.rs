@@ -72,8 +72,8 @@ impl Machine<'_> {
     /// Changes the catalog.
     fn define<T>(&mut self, change: impl FnOnce(&mut ddl::Statement, &mut Catalog) -> Result<T>) -> Result<T> {
         self.require_no_offset(None)?;
-        let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), self);
-        let statement = &mut ddl::Statement { engine, context, notices, unvalidated };
+        let (engine, Self { context, draws, notices, unvalidated, access, .. }) = (self.engine(), self);
+        let statement = &mut ddl::Statement { engine, context, draws: draws.as_deref_mut(), notices, unvalidated };
         let catalog = &mut statement.catalog(*access);
         change(statement, catalog)
     }

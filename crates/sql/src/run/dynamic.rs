@@ -10,7 +10,7 @@ use tidemark_value::{Cast, CastContext, Record, Value};
 use super::expr::Values;
 use super::memory::Buffer;
 use super::routine::{Flow, Linkage};
-use super::{ALL, Machine};
+use super::{ALL, Machine, Sink};
 use crate::catalog::Catalog;
 use crate::compile::{Late, shape_of};
 use crate::ddl::temporary::is_named;
@@ -19,82 +19,123 @@ use crate::plan::{Action, Dynamic, Plan, RowsAllowed, Taking};
 use crate::syntax::scan;
 use crate::{Column, Group, Tag, stack};
 
+/// One statement of an `EXECUTE`, with the first values of its frame.
+pub struct Executed {
+    pub plan: Arc<Plan>,
+    frame: Vec<Value>,
+}
+
+impl Executed {
+    pub fn columns(&self) -> Option<&[Column]> {
+        self.plan.description.columns.as_deref()
+    }
+}
+
 impl<'run> Machine<'run> {
     #[inline(never)]
     pub fn late_step(&mut self, late: &Late, set: &mut Buffer) -> Result<Flow> {
         self.spend(64)?;
-        let (shapes, known) = (late.shapes(&self.slots[self.frame..]), late.compiled.lock().clone());
-        let plan = match known {
-            Some((known, plan)) if known == shapes && plan.dependencies.hold(self.access)? => plan,
-            _ => {
-                let compiled = late.compile(&shapes, self.frame_slots, self.access)?;
-                let plan = Arc::new(self.engine().link(compiled, None, self.access)?);
-                let is_lasting = !plan.dependencies.all().iter().any(crate::catalog::Dependency::is_uncommitted);
-                *late.compiled.lock() = is_lasting.then(|| (shapes, plan.clone()));
-                plan
-            }
-        };
+        let end = self.frame + self.frame_slots;
+        let plan = self.engine().late_plan(late, &self.slots[self.frame..end], self.access)?;
         let Action::Do(steps) = &plan.action else { unreachable!("a late step is compiled to steps") };
-        self.in_plan(&plan, self.frame, |machine| machine.steps(steps, set))
+        // The query of a loop around it has its frame there.
+        let above = self.slots.split_off(end);
+        self.late_depth += 1;
+        let flow = self.in_plan(&plan, self.frame, |machine| machine.steps(steps, set));
+        self.late_depth -= 1;
+        self.slots.extend(above);
+        flow
     }
 
     /// `EXECUTE ... INTO`.
     #[inline(never)]
     pub fn execute(&mut self, dynamic: &Dynamic, allowed: RowsAllowed) -> Result {
-        let (mut rows, columns) = self.executed_rows(dynamic, if dynamic.taking.takes_any() { 2 } else { 0 })?;
+        let (mut rows, kept) = (Buffer::new(self.memory), if dynamic.taking.takes_any() { 2 } else { 0 });
+        let last = self.last_statement(dynamic)?;
+        if let Some(last) = &last {
+            self.run_executed(dynamic, last, &mut |_, row| {
+                if rows.rows.len() < kept { rows.push(row) } else { Ok(()) }
+            })?;
+        }
         if !dynamic.taking.takes_any() {
             return Ok(());
         }
-        let columns = columns.ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
+        let columns = last
+            .as_ref()
+            .and_then(Executed::columns)
+            .ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
         match (allowed, rows.rows.len()) {
             (RowsAllowed::ExactlyOne, 0) => Err(fail(sqlstate::NO_DATA_FOUND, "query returned no rows").into()),
             (RowsAllowed::ExactlyOne, 2..) => {
                 Err(fail(sqlstate::TOO_MANY_ROWS, "query returned more than one row").into())
             }
-            _ => self.take_row(&dynamic.taking, &columns, rows.rows.first_mut().map_or(&mut [], |row| &mut row[..])),
+            _ => self.take_row(&dynamic.taking, columns, rows.rows.first_mut().map_or(&mut [], |row| &mut row[..])),
         }
     }
 
-    /// Runs each statement of the text to its end. Returns the first rows of the last, and its columns if it has any.
-    pub fn executed_rows(&mut self, dynamic: &Dynamic, kept: u64) -> Result<(Buffer<'run>, Option<Vec<Column>>)> {
+    /// Runs all the statements of the text but the last, which it compiles.
+    pub fn last_statement(&mut self, dynamic: &Dynamic) -> Result<Option<Executed>> {
         let Value::Text(text) = self.value(&dynamic.text)? else {
             return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null").into());
         };
-        let (mut arguments, mut last) = (Values::new(), (Buffer::new(self.memory), None));
+        let (mut arguments, mut last) = (Values::new(), None);
         self.values(&dynamic.arguments, &mut arguments)?;
         self.spend(text.len() / 2)?;
         for statement in scan::statements(&text) {
-            self.settle()?;
-            let plan = Error::apart(self.engine().plan(statement, &dynamic.types, self.access))?;
-            // A handler could swallow an error that the role has caused with a table of other columns.
-            if plan.is_err() && self.bars_temporary_tables() && is_named(statement, &mut Catalog::new(self.access))? {
-                self.require_own_rights()?;
+            if let Some(earlier) = &last {
+                self.run_executed(dynamic, earlier, &mut |_, _| Ok(()))?;
             }
-            let plan = plan?;
-            if plan.description.parameters.len() > arguments.len() {
-                return Err(fail(
-                    sqlstate::UNDEFINED_PARAMETER,
-                    format!("there is no parameter ${}", plan.description.parameters.len()),
-                )
-                .into());
-            }
-            self.require_executable(&plan, statement)?;
-            last = (Buffer::new(self.memory), plan.description.columns.clone());
-            let frame = self.slots.len();
-            self.slots.extend(arguments.iter().take(plan.description.parameters.len()).cloned());
-            let count = self.in_plan(&plan, frame, |machine| match &plan.action {
-                Action::Data(data) | Action::Call(data) => machine.data(data, ALL, &mut |_, row| {
-                    if (last.0.rows.len() as u64) < kept { last.0.push(row) } else { Ok(()) }
-                }),
-                other => machine.action(other, &mut 0, &mut Buffer::new(machine.memory)).map(|_: Tag| 0),
-            });
-            self.slots.truncate(frame);
-            self.set(dynamic.row_count, count?.cast_signed());
-            if !self.unvalidated.is_empty() {
-                return Err(fail(sqlstate::INTERNAL_ERROR, "a constraint awaits its validation").into());
-            }
+            last = Some(self.prepare_executed(dynamic, statement, &arguments)?);
         }
         Ok(last)
+    }
+
+    fn prepare_executed(&mut self, dynamic: &Dynamic, statement: &str, arguments: &[Value]) -> Result<Executed> {
+        self.settle()?;
+        let (engine, mut frame) = (self.engine(), Vec::new());
+        let plan = match dynamic.visible.as_ref().filter(|it| it.may_be_in(statement)) {
+            None => engine.plan(statement, &dynamic.types, self.access),
+            Some(visible) => {
+                self.spend(self.frame_slots)?;
+                frame.extend_from_slice(&self.slots[self.frame..][..self.frame_slots]);
+                let compiled = visible.compile(statement, &dynamic.types, self.frame_slots, self.access);
+                compiled.and_then(|it| engine.link(it, None, self.access)).map(Arc::new)
+            }
+        };
+        let plan = Error::apart(plan)?;
+        // A handler could swallow an error that the role has caused with a table of other columns.
+        if plan.is_err() && self.bars_temporary_tables() && is_named(statement, &mut Catalog::new(self.access))? {
+            self.require_own_rights()?;
+        }
+        let plan = plan?;
+        let count = plan.description.parameters.len();
+        let missing = || fail(sqlstate::UNDEFINED_PARAMETER, format!("there is no parameter ${count}"));
+        frame.extend_from_slice(arguments.get(..count).ok_or_else(missing)?);
+        self.require_executable(&plan, statement)?;
+        Ok(Executed { plan, frame })
+    }
+
+    pub fn run_executed(
+        &mut self,
+        dynamic: &Dynamic,
+        Executed { plan, frame }: &Executed,
+        sink: Sink<'_, 'run>,
+    ) -> Result {
+        let first = self.slots.len();
+        self.slots.extend_from_slice(frame);
+        let count = self.in_plan(plan, first, |machine| match &plan.action {
+            Action::Data(data) | Action::Call(data) => machine.data(data, ALL, sink),
+            other => match machine.action(other, &mut 0, &mut Buffer::new(machine.memory))? {
+                Tag::Select(count) => Ok(count),
+                _ => Ok(0),
+            },
+        });
+        self.slots.truncate(first);
+        self.set(dynamic.row_count, count?.cast_signed());
+        if !self.unvalidated.is_empty() {
+            return Err(fail(sqlstate::INTERNAL_ERROR, "a constraint awaits its validation").into());
+        }
+        Ok(())
     }
 
     /// Assigns a `row` that has these `columns`. An empty one stands for NULLs.
@@ -162,6 +203,7 @@ impl<'run> Machine<'run> {
         }
         let (was_guarding, schema_changes) = (self.is_guarding, self.schema_changes);
         self.check_may_run(plan)?;
+        self.locks_rows |= plan.description.locks_rows;
         let length = self.slots.len();
         self.slots.resize_with(frame + plan.frame_slots, Value::default);
         let linkage = std::mem::replace(&mut self.linkage, Linkage { plan: Some(plan.clone()), routine: None });

@@ -213,6 +213,10 @@ struct Machine<'run> {
     schema_changes: u64,
     /// Whether one of those has changed what the plan that runs was made from.
     is_outdated: bool,
+    /// How much of `call_depth` is late steps, which are no calls.
+    late_depth: usize,
+    /// Whether any plan that has run, or that its functions could, has `FOR UPDATE`.
+    locks_rows: bool,
     /// Whether the innermost function is not `VOLATILE`.
     is_in_stable: bool,
 }
@@ -314,7 +318,7 @@ pub fn run(
     ran?;
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    let Machine { notices, unvalidated, spool, cut, counting, .. } = machine;
+    let Machine { notices, unvalidated, spool, cut, counting, locks_rows, .. } = machine;
     let has_locked_counter = counting.as_ref().is_some_and(|it| it.has_locked_row);
     let shown = counting.and_then(|it| it.shown).filter(|it| !it.is_empty());
     let spool = spool.map(|mut spool| spool.flush().map(|_| Arc::from(spool))).transpose()?;
@@ -329,6 +333,7 @@ pub fn run(
         unvalidated,
         shown,
         has_locked_counter,
+        locks_rows,
     })
 }
 
@@ -475,6 +480,8 @@ impl<'run> Machine<'run> {
             is_ending_query: false,
             raised: None,
             setvals: 0,
+            late_depth: 0,
+            locks_rows: plan.description.locks_rows,
             schema_changes: 0,
             is_outdated: false,
             is_in_stable: false,
@@ -552,8 +559,12 @@ impl<'run> Machine<'run> {
                 if let crate::syntax::schema_tree::Schema::CreateTable(create) = statement {
                     self.require_room(&create.name)?;
                 }
-                let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
-                let tag = ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)?;
+                let (engine, Self { context, draws, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
+                let tag = ddl::run(
+                    statement,
+                    &mut ddl::Statement { engine, context, draws: draws.as_deref_mut(), notices, unvalidated },
+                    *access,
+                )?;
                 self.draws.as_mut().map_or(Ok(()), |draws| draws.check_restarts(self.access)).map(|()| tag)
             }
             Action::CreateFrom(create) => self.create_from(create),

@@ -647,7 +647,7 @@ fn in_safe_order(notes: Vec<Note>) -> Result<VecDeque<Note>> {
             let Reference { parent, key, .. } = &*note.reference;
             let message =
                 format!("rows of \"{}\" exchange keys that foreign key \"{}\" cascades", parent.name, key.name);
-            let error = fail(sqlstate::UNIQUE_VIOLATION, message).with_table(&parent.name);
+            let error = fail(sqlstate::UNIQUE_VIOLATION, message).with_table(crate::catalog::split_name(&parent.name));
             return Err(error.with_hint("Move one of them to an unused key first.").into());
         }
         order[chain..].reverse();

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use tidemark_value::Record;
 use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlState, Value, array};
 
+use super::cursor::Turns;
 use super::expr::Values;
 use super::{ALL, Buffer, Machine, Sink, effort};
 use crate::catalog::{Catalog, replace_search_path, search_path};
 use crate::error::{Error, Result, fail, sqlstate, unread_field, unsupported};
-use crate::plan::{Data, Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
+use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::setting::changed;
 use crate::stack;
 use crate::{Notice, Severity};
@@ -203,7 +204,7 @@ impl<'run> Machine<'run> {
             Step::Attempt(attempt) => return self.attempt(attempt, set),
             Step::Late(late) => return self.late_step(late, set),
             Step::Execute(dynamic, allowed) => self.execute(dynamic, *allowed)?,
-            Step::RaiseAgain(caught) => return Err(self.caught_error(*caught).into()),
+            Step::RaiseAgain(caught) => return Err(self.raise_again(*caught).into()),
         }
         Ok(Flow::Next)
     }
@@ -311,45 +312,22 @@ impl<'run> Machine<'run> {
                     None => Ok(false),
                 })
             }
-            Head::Cursor(rows) => self.follow_cursor(label, rows, body, set),
-            Head::Executed(dynamic, found) => {
-                let (mut buffer, columns) = self.executed_rows(dynamic, ALL)?;
-                let columns = columns.ok_or_else(|| {
-                    fail(sqlstate::INVALID_CURSOR_DEFINITION, "cannot open this statement as a cursor")
-                })?;
-                if buffer.rows.is_empty() {
-                    self.take_row(&dynamic.taking, &columns, &mut [])?;
-                }
-                let mut remaining = buffer.rows.iter_mut();
-                turns(self, Some(*found), &mut |machine| {
-                    remaining
-                        .next()
-                        .map_or(Ok(false), |row| machine.take_row(&dynamic.taking, &columns, row).map(|()| true))
-                })
+            Head::Cursor(rows) => self.follow_query(Turns { label, body, found: rows.found }, rows, set),
+            Head::Executed(dynamic, found, fetching) => {
+                self.follow_executed(Turns { label, body, found: *found }, dynamic, *fetching, set)
             }
-            Head::Rows(rows) => {
-                // The body may change the variables and the rows that the statement reads, so that runs to its end first.
-                let mut buffer = Buffer::new(self.memory);
-                let (count, failure) = match Error::apart(self.statement_of(rows, ALL, &mut |_, row| buffer.push(row)))?
-                {
-                    // The loop may be left before PostgreSQL would fetch the row that fails.
-                    Err(error)
-                        if matches!(rows.statement, Data::Select(_)) && error.code.as_str().starts_with("22") =>
-                    {
-                        buffer.rows.truncate(self.in_whole_batches(buffer.rows.len()));
-                        (buffer.rows.len() as u64, Some(error))
-                    }
-                    count => (count?, None),
+            Head::Rows(rows, fetching) => {
+                let fetch = |machine: &mut Self, sink: Sink<'_, 'run>| {
+                    machine.statement_of(rows, ALL, sink).map(|count| machine.set(rows.row_count, count.cast_signed()))
                 };
-                self.set(rows.row_count, count.cast_signed());
-                if count == 0 {
-                    self.assign_row(rows, &mut [])?;
-                }
-                let mut remaining = buffer.rows.iter_mut();
-                turns(self, Some(rows.found), &mut |machine| match remaining.next() {
-                    Some(row) => machine.assign_row(rows, row).map(|()| true),
-                    None => failure.clone().map_or(Ok(false), |error| Err(error.into())),
-                })
+                let assign = |machine: &mut Self, row: &mut [Value]| machine.assign_row(rows, row);
+                self.fetch_first(
+                    Turns { label, body, found: rows.found },
+                    (&rows.statement, *fetching),
+                    fetch,
+                    &assign,
+                    set,
+                )
             }
         }
     }
@@ -427,8 +405,14 @@ impl<'run> Machine<'run> {
             fields = fields.with_hint(hint);
         }
         let [table, column, constraint] = raise.names.each_ref().map(option);
+        // A name that is raised has no schema.
+        let with_table = |error: SqlError, name: String| {
+            let mut error = error.with_table(("", &name));
+            error.schema = None;
+            error
+        };
         let setters: [fn(SqlError, String) -> SqlError; 3] =
-            [SqlError::with_table, SqlError::with_column, SqlError::with_constraint];
+            [with_table, SqlError::with_column, SqlError::with_constraint];
         for (name, set) in [table?, column?, constraint?].into_iter().zip(setters) {
             if let Some(name) = name {
                 fields = set(fields, name);

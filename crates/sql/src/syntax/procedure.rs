@@ -4,7 +4,7 @@ use super::cursor::Cursor;
 use super::lower::{
     lone_expression, parse_data, parse_expression, parse_select_list, parse_statement, parse_type_name,
 };
-use super::procedure_tree::{Block, Declaration, Declared, Destination, Level, LoopHead, Raise, Step};
+use super::procedure_tree::{Block, Declaration, Declared, Destination, Level, LoopHead, Raise, Step, Steps};
 use super::procedure_tree::{Command, Diagnostic, Handler};
 use super::tree::{Expr, Name, Statement};
 use crate::Severity;
@@ -79,7 +79,8 @@ fn handlers(cursor: &mut Cursor, depth: usize) -> Checked<Vec<Handler>> {
 
 /// What follows `EXECUTE`, up to `end`. Its `INTO` and its `USING` may come in either order.
 fn command(cursor: &mut Cursor, end: &str) -> Checked<(Command, Option<Destination>)> {
-    let (mut command, mut into) = (Command { text: value(cursor, &["into", "using", end])?, arguments: vec![] }, None);
+    let (mut command, mut into) =
+        (Command { text: value(cursor, &["into", "using", end])?, arguments: vec![], sees_variables: false }, None);
     loop {
         if end == ";" && into.is_none() && cursor.eat("into") {
             let strict = cursor.eat("strict");
@@ -117,13 +118,13 @@ fn declaration(cursor: &mut Cursor) -> Checked<Declaration> {
     Ok(Declaration { name, kind, constant, not_null, initial })
 }
 
-fn steps(cursor: &mut Cursor, depth: usize) -> Checked<Vec<Step>> {
+fn steps(cursor: &mut Cursor, depth: usize) -> Checked<Steps> {
     if depth == NESTING_MAX {
         return Err(too_complex());
     }
     let mut steps = Vec::new();
     while !["end", "else", "elsif", "elseif", "when", "exception"].iter().any(|word| cursor.at(word)) {
-        steps.push(stack::with_stack(|| step(cursor, depth + 1))?);
+        steps.push(stack::with_stack(|| step(cursor, depth + 1))?.into());
         cursor.expect(";")?;
     }
     Ok(steps)
@@ -273,7 +274,10 @@ fn run(cursor: &mut Cursor) -> Checked<Step> {
     Ok(match super::lower::parse_once(&text)? {
         Statement::Data(statement) => Step::Run { statement, into },
         Statement::Call(call) if into.is_none() => Step::Call(call),
-        _ => Step::Execute { command: Command { text: Expr::String(text), arguments: vec![] }, into },
+        other => {
+            let sees_variables = matches!(other, Statement::CreateFrom { .. });
+            Step::Execute { command: Command { text: Expr::String(text), arguments: vec![], sees_variables }, into }
+        }
     })
 }
 

@@ -1,13 +1,18 @@
 //! The PL/pgSQL that we support.
 
+use std::sync::Arc;
+
 use super::tree::{Data, Expr, Name, Select, TypeName};
 use crate::Severity;
+
+/// Each is shared with the plans that [compile it late](crate::compile::Late).
+pub type Steps = Vec<Arc<Step>>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Block {
     pub label: Option<String>,
     pub declarations: Vec<Declaration>,
-    pub body: Vec<Step>,
+    pub body: Steps,
     pub handlers: Vec<Handler>,
     /// `#variable_conflict use_column`, before the outermost.
     pub columns_win: bool,
@@ -17,7 +22,7 @@ pub struct Block {
 pub struct Handler {
     /// Each is a name in lower case, or a code.
     pub conditions: Vec<String>,
-    pub body: Vec<Step>,
+    pub body: Steps,
 }
 
 /// What follows `EXECUTE`. DDL is one whose text is a constant.
@@ -25,6 +30,8 @@ pub struct Handler {
 pub struct Command {
     pub text: Expr,
     pub arguments: Vec<Expr>,
+    /// Set for a `CREATE TABLE AS` that is written out, whose query is like any other in the function.
+    pub sees_variables: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,21 +57,37 @@ impl Diagnostic {
 impl Block {
     /// Whether it has `EXECUTE` or DDL, at any depth.
     pub fn is_dynamic(&self) -> bool {
-        self.handlers.iter().flat_map(|handler| &handler.body).chain(&self.body).any(Step::is_dynamic)
+        self.all_steps().any(|step| {
+            matches!(
+                step,
+                Step::Execute { .. } | Step::ReturnExecuted(_) | Step::Loop { head: LoopHead::Executed { .. }, .. }
+            )
+        })
     }
-}
 
-impl Step {
-    fn is_dynamic(&self) -> bool {
-        match self {
-            Self::Execute { .. } | Self::ReturnExecuted(_) | Self::Loop { head: LoopHead::Executed { .. }, .. } => true,
-            Self::Block(block) => block.is_dynamic(),
-            Self::Loop { body, .. } => body.iter().any(Self::is_dynamic),
-            Self::If { arms, otherwise, .. } => {
-                arms.iter().map(|(_, body)| body).chain(otherwise).flatten().any(Self::is_dynamic)
+    /// In steps, at any depth.
+    pub fn size(&self) -> usize {
+        self.all_steps().count()
+    }
+
+    fn all_steps(&self) -> impl Iterator<Item = &Step> {
+        let mut due = Vec::from_iter(self.own_steps());
+        std::iter::from_fn(move || {
+            let step = &**due.pop()?;
+            match step {
+                Step::Block(block) => due.extend(block.own_steps()),
+                Step::Loop { body, .. } => due.extend(body),
+                Step::If { arms, otherwise, .. } => {
+                    due.extend(arms.iter().map(|(_, body)| body).chain(otherwise).flatten())
+                }
+                _ => {}
             }
-            _ => false,
-        }
+            Some(step)
+        })
+    }
+
+    fn own_steps(&self) -> impl Iterator<Item = &Arc<Step>> {
+        self.handlers.iter().flat_map(|handler| &handler.body).chain(&self.body)
     }
 }
 
@@ -106,13 +129,13 @@ pub enum Step {
     /// `IF`, and `CASE`, which fails without an `ELSE`.
     If {
         operand: Option<Expr>,
-        arms: Vec<(Vec<Expr>, Vec<Step>)>,
-        otherwise: Option<Vec<Step>>,
+        arms: Vec<(Vec<Expr>, Steps)>,
+        otherwise: Option<Steps>,
     },
     Loop {
         label: Option<String>,
         head: LoopHead,
-        body: Vec<Step>,
+        body: Steps,
     },
     /// `EXIT`, or `CONTINUE` if `again`.
     Leave {
@@ -147,7 +170,6 @@ pub struct Destination {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "it is not kept")]
 pub enum LoopHead {
     While(Expr),
     Integers { variable: String, reverse: bool, from: Expr, to: Expr, by: Option<Expr> },

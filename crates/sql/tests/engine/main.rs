@@ -7,6 +7,7 @@ mod indexes;
 mod interface;
 mod limits;
 mod memory;
+mod missing_functions;
 mod ownership;
 mod planner;
 mod plans;

@@ -195,6 +195,9 @@ pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
         broadcast netmask hostmask set_masklen abbrev sind cosd tand cotd asind acosd atand atan2d int4range int8range numrange tsrange \
         tstzrange daterange int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange multirange \
         loread lowrite";
+    /// A test compares it with the catalog of PostgreSQL 15, and prints what it lacks.
+    const OF_CATALOG: &str = include_str!("missing.txt");
     const PREFIXES: [&str; 7] = ["pg_", "lo_", "json_", "jsonb_", "regr_", "percentile_", "txid_"];
-    NAMES.split(' ').any(|known| known == name) || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+    NAMES.split(' ').chain(OF_CATALOG.split_ascii_whitespace()).any(|known| known == name)
+        || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }

@@ -1,5 +1,7 @@
 //! Blocks and loops: the steps that declare variables, and that `EXIT` can leave.
 
+use std::sync::Arc;
+
 use crate::Error;
 use tidemark_value::{Modifier, Type};
 
@@ -7,7 +9,7 @@ use super::{Body, Enclosing, plain_target};
 use crate::compile::Uses;
 use crate::compile::variable::{Kind, Place};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Data, Expr, Head, Rows, Step};
+use crate::plan::{Data, Expr, Fetching, Head, Rows, Step};
 use crate::syntax::procedure_tree::{self as tree, Block, Declaration, Declared, LoopHead};
 use crate::syntax::tree::Expr as Written;
 
@@ -31,15 +33,15 @@ impl Body<'_, '_> {
         Ok(Step::Block { label: self.enclosing.len(), body })
     }
 
-    pub(super) fn repeat(&mut self, label: &Option<String>, head: &LoopHead, body: &[tree::Step]) -> Result<Step> {
+    pub(super) fn repeat(&mut self, label: &Option<String>, head: &LoopHead, body: &[Arc<tree::Step>]) -> Result<Step> {
         if let LoopHead::While(condition) = head
-            && self.is_late
+            && self.late.is_some()
             && *condition != Written::Boolean(true)
         {
             // Its condition too must be compiled for each turn.
             let has_ended = Written::Not(Box::new(Written::Is(Box::new(condition.clone()), Some(true))));
             let exit = tree::Step::Leave { again: false, label: None, condition: Some(has_ended) };
-            return self.repeat(label, &LoopHead::While(Written::Boolean(true)), &[&[exit], body].concat());
+            return self.repeat(label, &LoopHead::While(Written::Boolean(true)), &[&[Arc::new(exit)], body].concat());
         }
         match head {
             LoopHead::Rows { targets, .. } | LoopHead::Executed { targets, .. } => self.require_variables(targets)?,
@@ -69,7 +71,8 @@ impl Body<'_, '_> {
         Ok(match written {
             LoopHead::Executed { targets, command } => {
                 let row_count = self.compiler.allocate(1);
-                Head::Executed(crate::plan::Dynamic { row_count, ..self.dynamic(command, targets)? }, self.found)
+                let dynamic = crate::plan::Dynamic { row_count, ..self.dynamic(command, targets)? };
+                Head::Executed(dynamic, self.found, Fetching::InBatches)
             }
             LoopHead::While(condition) => Head::While(self.value(condition, Type::Bool)?),
             LoopHead::Rows { targets, statement } => {
@@ -88,7 +91,7 @@ impl Body<'_, '_> {
                         }
                         Head::Cursor(rows)
                     }
-                    _ => Head::Rows(rows),
+                    _ => Head::Rows(rows, Fetching::InBatches),
                 }
             }
             LoopHead::Integers { variable, reverse, from, to, by } => {
@@ -149,7 +152,7 @@ impl Body<'_, '_> {
 
     fn kind(&mut self, name: &str, declared: &Declared) -> Result<Kind> {
         let (of, modifier) = match declared {
-            Declared::Record if self.is_late => (Type::record(), Modifier::None),
+            Declared::Record if self.late.is_some() => (Type::record(), Modifier::None),
             Declared::Record => {
                 return Ok(Kind::Record { slot: self.compiler.allocate(1), shapes: vec![], current: None });
             }

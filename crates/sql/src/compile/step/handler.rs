@@ -12,7 +12,7 @@ use crate::syntax::tree::Name;
 impl Body<'_, '_> {
     /// `body`, whose writes are undone if it fails in a way that one of the `written` handlers takes.
     pub(super) fn attempt(&mut self, body: Vec<Step>, written: &[tree::Handler]) -> Result<Step> {
-        let caught = self.compiler.allocate(CAUGHT_FIELDS);
+        let caught = self.compiler.allocate(CAUGHT_FIELDS + 1);
         for (name, slot) in [("sqlstate", caught), ("sqlerrm", caught + 1)] {
             let place = Place { slot, constant: true, ..self.compiler.place(name, Type::Text, Modifier::None) };
             self.compiler.declare(name, None, Kind::Scalar(place));

@@ -5,25 +5,58 @@
 //! slots follow theirs. Nothing can be known of such a body beforehand, so it is taken to do all that it may.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
 use tidemark_base::Access;
-use tidemark_value::{Modifier, Shape, Type, Value};
+use tidemark_value::{Shape, Type, Value};
 
 use super::{Body, Enclosing, Returns};
+use crate::compile::trigger::transition_name;
 use crate::compile::variable::{Kind, Place, Variable};
 use crate::compile::{Compiled, Compiler};
 use crate::error::Result;
-use crate::plan::{Action, Chance, Dynamic, Expr, Head, Plan, RowsAllowed, Slot, Step, Taking};
+use crate::plan::{Action, Chance, Dynamic, Expr, Fetching, Head, RowsAllowed, Slot, Step, Taking};
 use crate::syntax::procedure_tree::{self as tree, Command};
 use crate::syntax::tree::Name;
 
+/// Only tells steps apart in the cache of their plans.
+static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+
 /// A step that has yet to be compiled.
 pub struct Late {
-    written: tree::Step,
+    pub id: u64,
+    written: Arc<tree::Step>,
     around: Arc<Surroundings>,
-    /// The last plan for it, with the shapes that the records had.
-    pub compiled: Mutex<Option<(Vec<Shape>, Arc<Plan>)>>,
+}
+
+/// The variables that the text of an `EXECUTE` can name. Its plan runs in a copy of the function's frame.
+pub struct Visible {
+    variables: Vec<Variable>,
+    /// The function's, if the text is a part of its body. Otherwise the variables are a trigger's transition tables.
+    parameters: Option<Vec<(Slot, Type)>>,
+    columns_win: bool,
+}
+
+impl Visible {
+    /// If not, the text has the plan that it would have as a client's statement.
+    pub fn may_be_in(&self, text: &str) -> bool {
+        let text = text.to_lowercase();
+        let is_named = |it: &Variable| transition_name(it).is_some_and(|name| text.contains(&name.to_lowercase()));
+        self.parameters.is_some() || self.variables.iter().any(is_named)
+    }
+
+    /// The parameters of `USING` follow a frame of `frame_slots`.
+    pub fn compile(&self, text: &str, types: &[Type], frame_slots: usize, access: &mut dyn Access) -> Result<Compiled> {
+        let mut compiler = Compiler::new(access);
+        compiler.count_nodes(self.variables.len())?;
+        (compiler.unit.frame_slots, compiler.columns_win) = (frame_slots, self.columns_win);
+        compiler.variables.clone_from(&self.variables);
+        let mut compiled = crate::compile::whole_statement(compiler, text, types, self.parameters.as_deref())?;
+        if self.parameters.is_some() {
+            compiled.description.parameters.clear();
+        }
+        Ok(compiled)
+    }
 }
 
 struct Surroundings {
@@ -37,6 +70,8 @@ struct Surroundings {
     found: Slot,
     row_count: Slot,
     caught: Option<Slot>,
+    /// What the whole body takes in memory, since a plan with late steps in it keeps a part of that.
+    body_bytes: usize,
 }
 
 impl Late {
@@ -55,7 +90,12 @@ impl Late {
         (compiler.variables, compiler.parameters) = (around.variables.clone(), around.parameters.clone());
         for (variable, shape) in compiler.variables.iter_mut().filter(|it| loose_record(it).is_some()).zip(shapes) {
             let whole = loose_record(variable).expect("it was picked for that").clone();
-            variable.kind = Kind::Row(whole.clone(), whole.fields(shape));
+            let mut fields = whole.fields(shape);
+            // So that the plan depends on these types, whose labels and fields may change.
+            for Place { column, .. } in &mut fields {
+                compiler.catalog.complete_both(&mut column.of, &mut column.modifier)?;
+            }
+            variable.kind = Kind::Row(whole, fields);
         }
         let Surroundings { returns, returns_set, found, row_count, caught, .. } = *around;
         let (results, enclosing) = (&around.results[..], around.enclosing.clone());
@@ -68,10 +108,12 @@ impl Late {
             found,
             row_count,
             caught,
-            is_late: true,
+            late: Some(around.body_bytes),
         };
         let mut steps = Vec::new();
         body.step(&self.written, &mut steps)?;
+        let has_steps = matches!(*self.written, tree::Step::Block(_) | tree::Step::If { .. } | tree::Step::Loop { .. });
+        compiler.unit.bytes += if has_steps { around.body_bytes } else { 0 };
         Ok(Compiled { action: Action::Do(steps), description: Default::default(), unit: compiler.finish("") })
     }
 }
@@ -83,7 +125,7 @@ fn loose_record(variable: &Variable) -> Option<&Place> {
 
 impl Compiler<'_> {
     /// For a body whose steps are compiled late.
-    pub(super) fn may_do_anything(&mut self) -> Result {
+    pub(super) fn may_do_anything(&mut self) {
         let unit = &mut self.unit;
         unit.is_dynamic = true;
         (unit.draws, unit.reads_sequences, unit.reads_feed_or_draw, unit.calls_advisory_locks) =
@@ -92,12 +134,11 @@ impl Compiler<'_> {
             (true, true, true, true);
         unit.chances.insert(Chance { query: None, reads_tables: true, is_by_local_state: true, outer: vec![] });
         self.volatile_calls += 1;
-        Ok(())
     }
 }
 
 impl Body<'_, '_> {
-    pub(super) fn late_steps(&mut self, written: &[tree::Step]) -> Result<Vec<Step>> {
+    pub(super) fn late_steps(&mut self, written: &[Arc<tree::Step>], body_bytes: usize) -> Result<Vec<Step>> {
         self.compiler.count_nodes(8 * written.len() + self.compiler.variables.len())?;
         let around = Arc::new(Surroundings {
             variables: self.compiler.variables.clone(),
@@ -110,9 +151,13 @@ impl Body<'_, '_> {
             found: self.found,
             row_count: self.row_count,
             caught: self.caught,
+            body_bytes,
         });
-        let late =
-            |step: &tree::Step| Late { written: step.clone(), around: around.clone(), compiled: Mutex::default() };
+        let late = |step: &Arc<tree::Step>| Late {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            written: step.clone(),
+            around: around.clone(),
+        };
         Ok(written.iter().map(|step| Step::Late(Box::new(late(step)))).collect())
     }
 
@@ -125,7 +170,7 @@ impl Body<'_, '_> {
     /// `RETURN QUERY EXECUTE`.
     pub(super) fn return_executed(&mut self, command: &Command) -> Result<Step> {
         let mut dynamic = self.dynamic(command, &[])?;
-        let mut copy = |it: &Place| self.compiler.place("", it.column.of, Modifier::None);
+        let mut copy = |it: &Place| self.compiler.place("", it.column.of, it.column.modifier);
         let places = Vec::from_iter(self.results.iter().map(&mut copy));
         dynamic.taking = match &places[..] {
             [whole] if whole.column.of == Type::record() => Taking::Whole(whole.slot),
@@ -133,7 +178,11 @@ impl Body<'_, '_> {
             all => self.taking(all, true)?,
         };
         let body = vec![Step::Emit(places.iter().map(|place| place.slot).collect())];
-        Ok(Step::Loop { label: self.enclosing.len(), head: Box::new(Head::Executed(dynamic, self.found)), body })
+        Ok(Step::Loop {
+            label: self.enclosing.len(),
+            head: Box::new(Head::Executed(dynamic, self.found, Fetching::AsMade)),
+            body,
+        })
     }
 
     pub(super) fn dynamic(&mut self, command: &Command, targets: &[Name]) -> Result<Dynamic> {
@@ -153,7 +202,13 @@ impl Body<'_, '_> {
                 self.taking(&places, false)?
             }
         };
-        Ok(Dynamic { text, arguments, types, taking, row_count: self.row_count })
+        let Compiler { variables, parameters, columns_win, .. } = &*self.compiler;
+        let is_visible = |it: &&Variable| command.sees_variables || transition_name(it).is_some();
+        let variables = Vec::from_iter(variables.iter().filter(is_visible).cloned());
+        let parameters = command.sees_variables.then(|| parameters.clone());
+        let visible =
+            (!variables.is_empty()).then(|| Box::new(Visible { variables, parameters, columns_win: *columns_win }));
+        Ok(Dynamic { text, arguments, types, visible, taking, row_count: self.row_count })
     }
 
     fn taking(&mut self, places: &[Place], is_exact: bool) -> Result<Taking> {

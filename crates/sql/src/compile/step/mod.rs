@@ -10,6 +10,8 @@ mod late;
 mod raise;
 mod result;
 
+use std::sync::Arc;
+
 use tidemark_value::{CastContext, Modifier, Type};
 
 use super::variable::{Kind, Place, RowPlaces};
@@ -21,7 +23,10 @@ use crate::stack;
 use crate::syntax::procedure_tree::{self as tree, Block};
 use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
 
-pub use late::Late;
+pub use late::{Late, Visible};
+
+/// Of a step as it is written, with a few expressions.
+const STEP_BYTES: usize = 2048;
 
 /// What `RETURN` does.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,8 +48,8 @@ pub struct Body<'body, 'run> {
     row_count: Slot,
     /// Inside an exception handler, where the fields of its error start.
     caught: Option<Slot>,
-    /// See [`late`].
-    is_late: bool,
+    /// Set if its steps are compiled [late], to what its syntax tree takes in memory.
+    late: Option<usize>,
 }
 
 /// A block or a loop around the step being compiled.
@@ -65,9 +70,10 @@ impl<'body, 'run> Body<'body, 'run> {
         let found = compiler.place("found", Type::Bool, Modifier::None);
         let (found_slot, row_count) = (found.slot, compiler.allocate(1));
         compiler.declare("found", None, Kind::Scalar(found));
-        let is_late = block.is_dynamic();
-        if is_late {
-            compiler.may_do_anything()?;
+        let late = block.is_dynamic().then(|| block.size() * STEP_BYTES);
+        if let Some(bytes) = late {
+            compiler.may_do_anything();
+            compiler.unit.bytes += bytes;
         }
         compiler.columns_win = block.columns_win;
         let mut body = Self {
@@ -79,7 +85,7 @@ impl<'body, 'run> Body<'body, 'run> {
             found: found_slot,
             row_count,
             caught: None,
-            is_late,
+            late,
         };
         let mut steps = vec![Step::Assign(plain_target(found_slot), Expr::Constant(false.into())), body.block(block)?];
         if returns == Returns::Value && !returns_set {
@@ -91,9 +97,9 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(steps)
     }
 
-    fn steps(&mut self, written: &[tree::Step]) -> Result<Vec<Step>> {
-        if self.is_late {
-            return self.late_steps(written);
+    fn steps(&mut self, written: &[Arc<tree::Step>]) -> Result<Vec<Step>> {
+        if let Some(body_bytes) = self.late {
+            return self.late_steps(written, body_bytes);
         }
         let mut steps = Vec::new();
         for step in written {
@@ -390,8 +396,8 @@ impl<'body, 'run> Body<'body, 'run> {
     fn choice(
         &mut self,
         operand: Option<&Written>,
-        written: &[(Vec<Written>, Vec<tree::Step>)],
-        otherwise: Option<&[tree::Step]>,
+        written: &[(Vec<Written>, tree::Steps)],
+        otherwise: Option<&[Arc<tree::Step>]>,
         steps: &mut Vec<Step>,
     ) -> Result {
         let operand = match operand.map(|operand| self.lazily(|body| body.settled(operand))).transpose()? {

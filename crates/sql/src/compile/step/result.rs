@@ -1,10 +1,12 @@
 //! The three forms of `RETURN`.
 
+use tidemark_value::Modifier;
+
 use super::{Body, Returns, plain_target};
 use crate::compile::row_value::{row_of, shape_of};
 use crate::error::{Result, fail, sqlstate, syntax_error};
 use crate::plan::Expr;
-use crate::plan::{Head, Step};
+use crate::plan::{Fetching, Head, Step};
 use crate::syntax::tree::{Data, Expr as Written};
 
 impl Body<'_, '_> {
@@ -42,8 +44,13 @@ impl Body<'_, '_> {
                 return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
             }
             // The output arguments are variables, and must keep their values.
-            let slots: Vec<_> = columns.iter().map(|_| body.compiler.allocate(1)).collect();
-            rows.targets = slots.iter().copied().map(plain_target).collect();
+            let mut slots = Vec::new();
+            for (column, field) in columns.iter().zip(shape.iter()) {
+                let modifier = if column.modifier == field.modifier { Modifier::None } else { field.modifier };
+                let place = body.compiler.place("", field.of, modifier);
+                rows.targets.push(body.compiler.target(&place, field.of)?);
+                slots.push(place.slot);
+            }
             let emit = match row {
                 None => vec![Step::Emit(slots)],
                 Some(of) => {
@@ -54,7 +61,11 @@ impl Body<'_, '_> {
                     ]
                 }
             };
-            Ok(Step::Loop { label: body.enclosing.len(), head: Box::new(Head::Rows(Box::new(rows))), body: emit })
+            Ok(Step::Loop {
+                label: body.enclosing.len(),
+                head: Box::new(Head::Rows(Box::new(rows), Fetching::AsMade)),
+                body: emit,
+            })
         })
     }
 

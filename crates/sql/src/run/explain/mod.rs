@@ -299,7 +299,7 @@ impl Explainer<'_, '_, '_> {
                     Head::While(expr) | Head::Elements { array: expr, .. } => self.expr(expr)?,
                     Head::Integers { bounds, .. } => self.exprs(bounds)?,
                     Head::Executed(..) => {}
-                    Head::Rows(rows) | Head::Cursor(rows) => self.data(&rows.statement)?,
+                    Head::Rows(rows, _) | Head::Cursor(rows) => self.data(&rows.statement)?,
                 }
                 self.node("Loop", |this| this.steps(body))
             }
