@@ -90,6 +90,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [What an ORM needs, at many sites](relations.md), and [an example application that spreads over them](booking-desk.md)
 - [A cursor that names its history](feed-cursors.md)
 - [Logical replication, made from the feeds](logical-replication.md)
+- [A slot goes by the catalog as it was](slots-and-the-past.md)
 - [One time for all parts of `each`](one-time-for-each.md)
 - [A long report must not delay bookings](long-reports.md)
 - [Roles, psql's catalog queries, and the drivers](roles-and-drivers.md)

@@ -30,7 +30,7 @@ A new slot begins only at a tick past which no other slot's count can reach. Oth
 
 ## The catalog of the past is gone
 
-PostgreSQL decodes by the catalog as it was. Here old versions last five seconds. Rows can be read by any later definition, so columns go by the present one. The rest is kept on purpose:
+PostgreSQL decodes by the catalog as it was. Here old versions last five seconds. Rows can be read by any later definition, so columns went by the present one, [until that lost values](slots-and-the-past.md). The rest is kept on purpose:
 
 - A publication lists each table's **terms**, from and until. With only its present list, a table that was taken out while the consumer was away would lose its last changes in silence.
 - A table that is dropped or truncated leaves its definition in the catalog.

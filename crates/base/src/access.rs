@@ -507,6 +507,9 @@ pub enum Operation {
     /// An update after which the row [spells its key](Access::spell_key) otherwise. From format 11 on.
     #[n(3)]
     Respell,
+    /// An update that came of a delete and an insert. From format 13 on.
+    #[n(4)]
+    Replace,
 }
 
 impl Operation {
@@ -515,7 +518,7 @@ impl Operation {
 
     /// Its index in [`Self::FEED_ORDER`].
     pub fn place_in_feed(self) -> usize {
-        let kind = if self == Self::Respell { Self::Update } else { self };
+        let kind = if matches!(self, Self::Respell | Self::Replace) { Self::Update } else { self };
         Self::FEED_ORDER.iter().take_while(|&&earlier| earlier != kind).count()
     }
 }

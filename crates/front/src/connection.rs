@@ -198,6 +198,19 @@ impl Host for Connection {
         sent
     }
 
+    async fn send_within(&mut self, bytes: &mut Vec<u8>, time_max: Duration) -> Result<bool, Hangup> {
+        self.socket.output.append(bytes);
+        let signals = &self.registration.signals;
+        let _waiting = signals.caller.watch.waiting(Wait::ClientWrite, None);
+        let is_sent = tokio::select! {
+            biased;
+            is_sent = self.socket.flush_within(time_max) => is_sent,
+            () = signals.revoked() => Err(Hangup::Quiet),
+        };
+        *bytes = std::mem::take(&mut self.socket.output);
+        is_sent
+    }
+
     fn take_cancel_request(&mut self) -> bool {
         self.registration.signals.take_cancel()
     }

@@ -236,7 +236,7 @@ async fn log_in(
         is_administrator,
     )?;
     if Box::pin(is_cut_off(&*front.backend)).await {
-        settings.report_as_standby();
+        settings.report_as_standby().inspect_err(|_| socket.output.clear())?;
     }
     let identity = identity.map(|it| Arc::new(Identity { lacks_certificate: lacks_certificate.then_some(true), ..it }));
     let for_node = connections_max_for(front, workload, identity.is_none());

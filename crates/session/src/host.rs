@@ -65,6 +65,11 @@ pub trait Host {
     /// Sends `bytes` to the client, and leaves the buffer empty. Once it has failed it always does.
     async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup>;
 
+    /// The same, but it may give up after `time_max`, say false, and leave in the buffer what has yet to be sent.
+    async fn send_within(&mut self, bytes: &mut Vec<u8>, _time_max: Duration) -> Result<bool, Hangup> {
+        self.send(bytes).await.map(|()| true)
+    }
+
     /// Whether a cancel request has come since this was last asked.
     fn take_cancel_request(&mut self) -> bool;
 

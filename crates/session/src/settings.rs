@@ -143,9 +143,15 @@ impl Settings {
     }
 
     /// For a login at a node that cannot write just now. A client with `target_session_attrs=read-write` then tries its next host.
-    pub fn report_as_standby(&mut self) {
+    /// A subscriber does so only if the login fails.
+    pub fn report_as_standby(&mut self) -> Result<()> {
+        if self.is_replication {
+            let message = "this node cannot serve replication while it is cut off from its site";
+            return Err(SqlError::new(sqlstate::CANNOT_CONNECT_NOW, message));
+        }
         self.others.insert("in_hot_standby".into(), show_bool(true));
         self.note_change("in_hot_standby");
+        Ok(())
     }
 
     /// Some drivers ask for `transaction_read_only` instead, which in PostgreSQL follows from this.

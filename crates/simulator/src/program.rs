@@ -686,6 +686,8 @@ impl Run<'_> {
                 }
             };
             for tidemark_base::Change { seq, position, operation, key, value } in page.rows {
+                // The model goes by a transaction's net effect.
+                let operation = if operation == Operation::Replace { Operation::Update } else { operation };
                 changes.push(Fed { seq, position, operation, key, value });
             }
             if !page.is_full {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidemark_base::Access;
 use tidemark_value::{Modifier, Type, Value, key, row};
 
-use crate::catalog::Table;
+use crate::catalog::{Table, note_write_to_renewed};
 use crate::error::{Checked, Result};
 
 /// Whether the feed needs spellings, because the key is a later one, or a column of it has no length or scale that settles them.
@@ -30,6 +30,9 @@ pub fn write_row(
     brought: Option<u64>,
     access: &mut dyn Access,
 ) -> Result<u64> {
+    if table.is_new() && table.first_serial.is_some() {
+        note_write_to_renewed(table, &key, value.is_some(), access)?;
+    }
     let mut spellings = None;
     if is_kept(table) {
         let old = access.get(&key)?.map(|row| row.value);

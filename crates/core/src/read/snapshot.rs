@@ -256,6 +256,11 @@ impl Snapshot {
         self.may_miss_commit = false;
     }
 
+    /// That of its last statement.
+    pub fn plan(&self) -> Option<Arc<Plan>> {
+        self.anchor.plan.clone()
+    }
+
     pub fn position(&self) -> Option<Position> {
         self.anchor.position
     }

@@ -302,6 +302,8 @@ pub(crate) struct WriteSet {
     index_bytes: usize,
     /// Whether any row may have a former spelling.
     has_spellings: bool,
+    /// Whether a row that is put may have been deleted before, and the feed is to say so.
+    pub(super) may_replace: bool,
     /// Whether any row may have brought its number from another key.
     pub(super) has_moved_rows: bool,
     /// See [`tidemark_base::Access::allow_restored_row`].
@@ -534,9 +536,17 @@ impl WriteSet {
 
     pub(super) fn insert(&mut self, key: Bytes, before: Option<u64>, number: u64, value: Option<Bytes>) {
         let former_spelling = self.has_spellings.then(|| self.rows.get(&key)?.former_spelling.clone()).flatten();
+        let is_replaced = self.may_replace
+            && has_feed(Fragment::of(&key))
+            && self.rows.get(&key).is_some_and(|it| it.is_replaced || it.value.is_none());
         // Deleting a row that nobody else ever saw changes nothing.
-        let pending =
-            (before.is_some() || value.is_some()).then_some(Pending { before, number, value, former_spelling });
+        let pending = (before.is_some() || value.is_some()).then_some(Pending {
+            before,
+            number,
+            value,
+            former_spelling,
+            is_replaced,
+        });
         if self.revocable.as_ref().is_none_or(|it| it.step.is_none() && it.attempts.is_empty()) {
             self.replace(key, pending);
             return;
@@ -636,6 +646,7 @@ impl Pending {
         let operation = match (self.before, &self.value) {
             (None, _) => Operation::Insert,
             (Some(_), Some(_)) if self.former_spelling.is_some() => Operation::Respell,
+            (Some(_), Some(_)) if self.is_replaced => Operation::Replace,
             (Some(_), Some(_)) => Operation::Update,
             (Some(_), None) => Operation::Delete,
         };

@@ -369,6 +369,7 @@ impl<'a> Run<'a> {
         }
         let number = before.map(|number| number + 1).max(brought).max(self.writes.kept_number(&key));
         let number = number.unwrap_or_else(|| self.first_number(&key, above));
+        self.writes.may_replace |= value.is_none() && self.format() >= tidemark_base::Format::THIRTEEN;
         self.writes.insert(key, before, number, value);
         self.rows.is_bulk = self.writes.len() >= BULK_WRITES_MIN;
         let tuning = &self.view.context.tuning;

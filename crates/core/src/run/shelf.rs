@@ -17,6 +17,8 @@ pub(super) struct Pending {
     pub value: Option<Bytes>,
     /// How the row spelt its key before this transaction, if it no longer does. An index's entry has none.
     pub former_spelling: Option<Box<Bytes>>,
+    /// See [`tidemark_base::Operation::Replace`].
+    pub is_replaced: bool,
 }
 
 /// What stands before an entry's value: its `before`, its `number`, and whether it has a value.
@@ -112,6 +114,6 @@ impl Shelf {
         let end = self.entries.get(at + 1).map_or(self.bytes.len(), |next| next.start as usize);
         let (head, value) = self.bytes[start as usize + usize::from(key_bytes)..end].split_at(head_bytes.into());
         let (before, number, has_value): Head = encoding::decode(head).expect("it was encoded here");
-        Pending { before, number, value: has_value.then(|| Bytes::copy_from_slice(value)), former_spelling: None }
+        Pending { before, number, value: has_value.then(|| Bytes::copy_from_slice(value)), ..Pending::default() }
     }
 }

@@ -157,6 +157,23 @@ impl Socket {
         if self.broken { Err(Hangup::Quiet) } else { Ok(()) }
     }
 
+    /// Sends as much of the output as the client takes within `time_max`, and says whether that was all.
+    pub async fn flush_within(&mut self, time_max: Duration) -> Result<bool, Hangup> {
+        self.output_memory.force(self.output.len());
+        let mut rest = &self.output[..];
+        let write = async {
+            self.stream.write_all_buf(&mut rest).await?;
+            self.stream.flush().await
+        };
+        let written = tokio::time::timeout(time_max, write).await;
+        let count = self.output.len() - rest.len();
+        self.output.drain(..count);
+        self.output.shrink_to(IDLE_BUFFER_BYTES);
+        self.output_memory.force(self.output.len());
+        self.broken |= matches!(written, Ok(Err(_)));
+        if self.broken { Err(Hangup::Quiet) } else { Ok(written.is_ok()) }
+    }
+
     /// Waits for `permission` between the client's hello and the costly answer to it.
     /// Returns the client's certificate, if it has shown one and holds its key.
     pub async fn accept_tls(

@@ -70,7 +70,7 @@ impl<H: Host> Session<H> {
                 self.warn_outside_block("SET TRANSACTION");
                 self.block.set_modes(*modes).map(|()| "SET")?
             }
-            Command::SetSnapshot(name) => self.import_snapshot(name).map(|()| "SET")?,
+            Command::SetSnapshot(name) => Box::pin(self.import_snapshot(name)).await.map(|()| "SET")?,
             Command::SetSessionCharacteristics(modes) => {
                 if let Some(read_only) = modes.read_only {
                     self.set("default_transaction_read_only", Some(&settings::show_bool(read_only)), false)?;

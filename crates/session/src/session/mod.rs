@@ -502,6 +502,7 @@ impl<H: Host> Session<H> {
             },
             now,
             exactly_at: self.settings.at,
+            begun_under: self.exported.as_ref().filter(|it| it.position() == self.settings.at).and_then(|it| it.plan()),
             memory: self.memory.reserve(),
         }))
     }

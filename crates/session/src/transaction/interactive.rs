@@ -71,6 +71,9 @@ impl Interactive {
     pub(super) fn new(demands: &Demands, can_write: bool) -> Self {
         Self {
             snapshot: match demands.exactly_at {
+                Some(position) if let Some(plan) = &demands.begun_under => {
+                    Snapshot::exactly_at(position, demands.read.began).begun_under(plan.clone())
+                }
                 Some(position) => Snapshot::exactly_at(position, demands.read.began),
                 None => Snapshot::new(demands.read, can_write),
             },

@@ -49,7 +49,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, OwnerId, Position, SiteId, Workload};
+use tidemark_base::{Fragment, Moment, OwnerId, Plan, Position, SiteId, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest, SchemaVersion};
 use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Input, Program, Read, Statement, errors};
 use tidemark_sql::Rights;
@@ -164,6 +164,8 @@ struct Demands {
     read: ReadRequest,
     /// `tidemark.at`.
     exactly_at: Option<Position>,
+    /// The plan under which that was imported as a slot's snapshot.
+    begun_under: Option<Arc<Plan>>,
     /// The shortest `statement_timeout` of the unanswered calls.
     timeout: Option<Duration>,
     /// `tidemark.max_lag` at the latest call.
@@ -200,11 +202,12 @@ pub struct Start {
     pub program: Program,
     pub now: Moment,
     pub exactly_at: Option<Position>,
+    pub begun_under: Option<Arc<Plan>>,
     pub memory: Reservation,
 }
 
 impl Transaction {
-    pub fn new(Start { location, program, now, exactly_at, memory }: Start) -> Self {
+    pub fn new(Start { location, program, now, exactly_at, begun_under, memory }: Start) -> Self {
         let read = ReadRequest {
             began: now,
             freshness: Freshness::default(),
@@ -242,6 +245,7 @@ impl Transaction {
             demands: Demands {
                 read,
                 exactly_at,
+                begun_under,
                 timeout: None,
                 latest_max_lag: None,
                 has_new_max_lag: false,

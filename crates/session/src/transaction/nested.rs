@@ -55,6 +55,7 @@ impl Transaction {
                 program: self.program.with_calls(Vec::new()),
                 now: self.began,
                 exactly_at: self.demands.exactly_at,
+                begun_under: self.demands.begun_under.clone(),
                 memory: memory(),
             }))
         });

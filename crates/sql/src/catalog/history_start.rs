@@ -3,7 +3,7 @@
 
 use minicbor::{Decode, Encode};
 
-use super::{Catalog, Table};
+use super::{Catalog, Table, uses_type};
 use crate::error::Result;
 
 /// So many values of [`HistoryStart::cluster`] fit in a cursor.
@@ -32,6 +32,18 @@ impl Catalog<'_> {
         table.made_by = Some(table.made_by.unwrap_or(0).wrapping_add(1));
         let serial = self.new_table_id(&table.name)?.serial;
         table.history_start = Some(self.history_start(serial)?);
+        Ok(())
+    }
+
+    /// The same for every table that has values of the type with this OID, in a column that `matters`.
+    pub fn end_feed_cursors_on_type(&mut self, oid: u32, matters: impl Fn(&Table, usize) -> bool) -> Result {
+        for table in self.tables()? {
+            if table.visible_columns().any(|(at, it)| uses_type((it.of, it.modifier), oid) && matters(&table, at)) {
+                let mut table = std::sync::Arc::unwrap_or_clone(table);
+                self.end_feed_cursors(&mut table)?;
+                self.put_table(table)?;
+            }
+        }
         Ok(())
     }
 

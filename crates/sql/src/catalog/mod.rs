@@ -16,7 +16,9 @@ mod layout;
 mod names;
 mod new_history;
 mod objects;
+mod past;
 mod publication;
+mod renewal;
 mod sequence;
 mod table;
 mod trigger;
@@ -43,6 +45,7 @@ pub use names::{
 pub use new_history::{begin_new_history, table_ids};
 pub use objects::{Namespace, PUBLIC_COMMENT, View};
 pub use publication::{Actions, Publication, Term};
+pub use renewal::{Renewal, Sending, note_write_to_renewed};
 pub use sequence::{Block, Counter, Sequence, Series};
 pub use table::{
     Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, OnCommit, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table,
@@ -98,6 +101,7 @@ pub struct Catalog<'run> {
     pub scope: tidemark_base::Scope,
     /// Whether it has written an entry of the session's own, and one that all share.
     pub has_written: (bool, bool),
+    types_at: Option<past::TypesAt>,
 }
 
 /// What a row of the catalog holds.
@@ -145,6 +149,7 @@ impl<'run> Catalog<'run> {
             statement_seed: 0,
             scope: Default::default(),
             has_written: (false, false),
+            types_at: None,
         }
     }
 
@@ -264,6 +269,7 @@ impl<'run> Catalog<'run> {
 
     /// A comment on a constraint or an index that it no longer has is dropped.
     pub fn put_table(&mut self, mut table: Table) -> Result<(), Stop> {
+        self.note_former_table(&table.name, Some(&table))?;
         let comments = std::mem::take(&mut table.comments);
         table.comments = comments.into_iter().filter(|(part, _)| table.has_part(part)).collect();
         if let Some(name) = table.stored_key_name()
@@ -341,6 +347,7 @@ impl<'run> Catalog<'run> {
 
     /// Frees a table's name, and keeps its rows.
     pub fn remove_table(&mut self, name: &str) -> Result<(), Stop> {
+        self.note_former_table(name, None)?;
         self.access.delete(key(TABLE, name))
     }
 

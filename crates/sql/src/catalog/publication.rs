@@ -1,21 +1,20 @@
-//! Publications, and the tables that have lost their storage while there were any. All this is a disk format, from format 12 on.
+//! Publications. They are a disk format, from format 12 on.
 //!
 //! A consumer may be far behind, and old versions of the catalog are soon forgotten. So a publication itself says from when and
-//! until when it had each table, and a table that is dropped or truncated leaves its definition behind.
+//! until when its name stood for each table. One that is dropped or renamed leaves that to the next of its name.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{Position, Row, Stop, encoding};
 
-use super::{Catalog, Table, decode, key, scan_rows, unreadable};
-use crate::error::{Checked, Result};
+use super::{Catalog, Table, key, own_name, scan_rows, unreadable};
+use crate::error::{Checked, Result, fail, sqlstate};
 
 const PUBLICATION: u8 = b'b';
-const FORMER_STORAGE: u8 = b'B';
-/// Its one entry is there once there has been a publication: the position of the last former storage that has been forgotten.
-const FORGOTTEN_STORAGE: u8 = b'c';
-/// How many ended terms a publication remembers, and how many former storages the catalog does.
+/// The last that had a name which is now free, with all its terms ended. Format 12's release neither writes nor reads them.
+const FORMER_PUBLICATION: u8 = b'a';
+/// How many ended terms a publication remembers.
 const REMEMBERED_MAX: usize = 256;
 /// A statement cannot know where it will commit. It stores this, which is read as the position of the entry.
 const NOW: Position = Position::MAX;
@@ -36,6 +35,9 @@ pub struct Publication {
     /// It is only shown, since no table has partitions.
     #[n(5)]
     pub is_via_root: bool,
+    /// That of the first publication whose terms it has taken over. Slots know it by that.
+    #[n(6)]
+    pub first_serial: Option<u32>,
 }
 
 /// Which kinds of changes are published.
@@ -56,12 +58,6 @@ pub struct Term {
     pub from: Position,
     #[n(3)]
     pub until: Option<Position>,
-}
-
-/// A table as it was when it was dropped, truncated or rewritten.
-pub struct FormerStorage {
-    pub table: Arc<Table>,
-    pub ended_at: Position,
 }
 
 impl Actions {
@@ -103,7 +99,7 @@ impl Publication {
     /// `tables` is as in [`Term::table`].
     pub fn new(name: String, serial: u32, actions: Actions, tables: impl Iterator<Item = Option<u32>>) -> Self {
         let terms = tables.map(|table| Term { table, actions, from: Position::MIN, until: None }).collect();
-        Self { name, serial, actions, terms, forgotten_through: Position::MIN, is_via_root: false }
+        Self { name, serial, actions, terms, forgotten_through: Position::MIN, is_via_root: false, first_serial: None }
     }
 
     /// Those that it has now, which may include some that have been dropped.
@@ -125,10 +121,31 @@ impl Publication {
 
     pub fn remove(&mut self, table: Option<u32>) {
         self.terms.iter_mut().filter(|it| it.table == table && it.until.is_none()).for_each(|it| it.until = Some(NOW));
+        self.forget_old_terms();
+    }
+
+    /// Goes on from the `former` holder of its name, which gave that up at `since`.
+    fn take_over(&mut self, former: Self, since: Position) {
+        let mut own = std::mem::replace(&mut self.terms, former.terms);
+        own.retain(|term| term.until.is_none_or(|until| until > since));
+        let last = self.terms.iter().enumerate().filter(|(_, term)| term.until == Some(since));
+        let mut last = BTreeMap::from_iter(last.map(|(at, term)| ((term.table, term.actions.0), at)));
+        for term in own {
+            match (term.from <= since).then(|| last.remove(&(term.table, term.actions.0))).flatten() {
+                Some(at) => self.terms[at].until = term.until,
+                None => self.terms.push(Term { from: term.from.max(since), ..term }),
+            }
+        }
+        self.forgotten_through = self.forgotten_through.max(former.forgotten_through);
+        self.first_serial = former.first_serial.or(Some(former.serial));
+        self.forget_old_terms();
+    }
+
+    fn forget_old_terms(&mut self) {
         let ended = || self.terms.iter().filter_map(|term| term.until);
         if let Some(oldest) = ended().min().filter(|&it| it < NOW && ended().count() > REMEMBERED_MAX) {
             self.terms.retain(|term| term.until != Some(oldest));
-            self.forgotten_through = oldest;
+            self.forgotten_through = self.forgotten_through.max(oldest);
         }
     }
 
@@ -152,65 +169,52 @@ impl Catalog<'_> {
         Ok(scan_rows(PUBLICATION, self.access)?.iter().map(Publication::of).collect::<Checked<_>>()?)
     }
 
-    pub fn put_publication(&mut self, publication: &Publication) -> Result<(), Stop> {
-        if self.access.get(&key(FORGOTTEN_STORAGE, ""))?.is_none() {
-            self.forget_storage_through(Position::MIN)?;
+    pub fn put_publication(&mut self, mut publication: Publication) -> Result {
+        self.have_storages_noted()?;
+        if let Some(row) = self.access.get(&key(FORMER_PUBLICATION, &publication.name))? {
+            self.access.delete(key(FORMER_PUBLICATION, &publication.name))?;
+            // Format 12's release may have given the name away again.
+            if self.publication(&publication.name)?.is_none() {
+                publication.take_over(Publication::of(&row)?, row.position);
+            }
         }
-        self.access.put(key(PUBLICATION, &publication.name), encoding::encode(publication).into()).map(drop)
-    }
-
-    pub fn remove_publication(&mut self, name: &str) -> Result<(), Stop> {
-        self.access.delete(key(PUBLICATION, name))
-    }
-
-    /// For a table whose rows are about to be discarded.
-    pub(super) fn note_former_storage(&mut self, table: &Table) -> Result {
-        if table.is_new() || !table.is_publishable() || self.access.get(&key(FORGOTTEN_STORAGE, ""))?.is_none() {
-            return Ok(());
-        }
-        let all = scan_rows(FORMER_STORAGE, self.access)?;
-        let oldest = all.iter().min_by_key(|row| row.position).filter(|row| row.position < NOW);
-        if let Some(oldest) = oldest.filter(|_| all.len() >= REMEMBERED_MAX) {
-            self.access.delete(former_storage_key(&*former_table(oldest)?))?;
-            self.forget_storage_through(oldest.position)?;
-        }
-        let entry = encoding::encode(&super::Entry::of_table(table.clone()));
-        self.access.put(former_storage_key(table), entry.into())?;
+        self.access.put(key(PUBLICATION, &publication.name), encoding::encode(&publication).into())?;
         Ok(())
     }
 
-    /// Those that ended after `position`, in that order. None if some of them have been forgotten.
-    pub fn former_storages(&mut self, position: Position) -> Result<Option<Vec<FormerStorage>>> {
-        let forgotten = self.access.get(&key(FORGOTTEN_STORAGE, ""))?;
-        let forgotten = forgotten.map_or(Ok(Position::MIN), |row| encoding::decode(&row.value));
-        if forgotten.map_err(|_| unreadable())? > position {
-            return Ok(None);
+    pub fn remove_publication(&mut self, mut publication: Publication) -> Result<(), Stop> {
+        publication.terms.iter_mut().for_each(|term| term.until = term.until.or(Some(NOW)));
+        self.access.put(key(FORMER_PUBLICATION, &publication.name), encoding::encode(&publication).into())?;
+        self.access.delete(key(PUBLICATION, &publication.name))
+    }
+
+    /// Whether changes of this kind to `table` are published now. No plan may depend on this.
+    pub fn publishes(&mut self, table: &Table, action: Actions) -> Result<bool> {
+        Ok(table.is_publishable() && self.publications()?.iter().any(|it| it.actions.has(action) && it.has(table)))
+    }
+
+    /// Refuses to update or delete rows of a `table` that has no primary key, or only one that this transaction has added, if a slot
+    /// would have to say which rows.
+    #[inline(never)]
+    pub fn require_nameable_rows(&mut self, table: &Table, action: Actions) -> Result {
+        let (is_keyless, is_update) = (table.primary_key().is_none(), action == Actions::UPDATE);
+        if !(is_keyless || is_update && !table.is_new()) || !self.publishes(table, action)? {
+            return Ok(());
         }
-        let mut all = Vec::new();
-        for row in scan_rows(FORMER_STORAGE, self.access)?.iter().filter(|row| row.position > position) {
-            let table = former_table(row)?;
-            // The types of its columns may have gone with it, and then any change that needs them is refused.
-            let table = crate::Error::apart(self.complete_table(table.clone()))?.unwrap_or(table);
-            all.push(FormerStorage { table, ended_at: row.position });
-        }
-        all.sort_by_key(|former| former.ended_at);
-        Ok(Some(all))
+        let (verb, changes) = if is_update { ("update", "updates") } else { ("delete from", "deletes") };
+        let message = format!(
+            "cannot {verb} table \"{}\" because it does not have a replica identity and publishes {changes}",
+            own_name(&table.name)
+        );
+        let hint = match is_keyless {
+            true => "Give the table a primary key, or publish only its inserts.",
+            false => "Commit the primary key first.",
+        };
+        Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into())
     }
 
     /// It differs in a cluster that has been restored from this one's backup.
     pub fn history(&mut self) -> Result<Position, Stop> {
         Ok(self.restored_at()?.unwrap_or_default())
     }
-
-    fn forget_storage_through(&mut self, position: Position) -> Result<(), Stop> {
-        self.access.put(key(FORGOTTEN_STORAGE, ""), encoding::encode(&position).into()).map(drop)
-    }
-}
-
-fn former_storage_key(table: &Table) -> bytes::Bytes {
-    key(FORMER_STORAGE, &table.id.serial.to_string())
-}
-
-fn former_table(row: &Row) -> Checked<Arc<Table>> {
-    decode(&row.value)?.into_table(row.position)
 }

@@ -119,10 +119,12 @@ impl Catalog<'_> {
     }
 
     pub fn put_type(&mut self, stored: StoredType) -> Result<(), Stop> {
+        self.note_former_type(&stored.name, Some(&stored))?;
         self.write(key(TYPE, &stored.name), &Entry::Type(Box::new(stored)))
     }
 
     pub fn remove_type(&mut self, name: &str) -> Result<(), Stop> {
+        self.note_former_type(name, None)?;
         self.access.delete(key(TYPE, name))
     }
 
@@ -268,7 +270,9 @@ impl Catalog<'_> {
     /// It is searched for only if it is no longer called by its `former` name.
     fn type_with_oid(&mut self, oid: u32, former: &str) -> Result<Option<UserType>> {
         crate::stack::with_stack(|| {
-            if let Some(found) = self.type_under(former, oid)? {
+            if let Some(past) = self.types_at.as_ref().and_then(|it| it.find(oid)) {
+                return Ok(Some(self.complete_type(past)?.user_type()?));
+            } else if let Some(found) = self.type_under(former, oid)? {
                 return Ok(Some(found));
             }
             let is_of_table = crate::system::is_hashed_oid(oid);

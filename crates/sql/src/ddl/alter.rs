@@ -15,7 +15,7 @@ use super::proof::{self, Rule};
 use super::table::{is_null, name_checks, primary_key, second_primary_key};
 use super::texts::{self, Watch};
 use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, unique};
-use crate::catalog::{Catalog, Check, GivenIds, PUBLIC, Table, own_name, search_path};
+use crate::catalog::{Actions, Catalog, Check, Deferral, GivenIds, PUBLIC, Table, own_name, search_path};
 use crate::compile::{Binding, Setting, check_table, meaning};
 use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::{note_copied, note_retyped, require_no_deferred_checks};
@@ -80,12 +80,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             }
             Alteration::Adopt(written) => super::adoption::adopt(name, written, statement, catalog)?,
             Alteration::ValidateConstraint(constraint) => validate(&table, constraint, statement, catalog)?,
-            Alteration::SetDeferral(constraint, deferral) => {
-                let (missing, mut table) = (missing_constraint(&table, constraint), table);
-                table.foreign_keys.iter_mut().find(|key| key.name == *constraint).ok_or(missing)?.rules.deferral =
-                    *deferral;
-                catalog.put_table(table)?;
-            }
+            Alteration::SetDeferral(constraint, deferral) => set_deferral(table, constraint, *deferral, catalog)?,
             Alteration::SwitchTriggers { name, is_enabled, with_foreign_keys } => {
                 super::trigger::switch(table, name.as_deref(), *is_enabled, *with_foreign_keys, catalog)?
             }
@@ -94,6 +89,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
     }
     texts::require_lasting_in_table(name, Some(&kept_texts(&before, &alterations)), catalog)?;
     settle_versions(&before, catalog)?;
+    require_key_for_slots(&before, catalog)?;
     let table = catalog.named_table(name)?;
     // A backup's ids were drawn, and its sequences go on after them.
     if !before.has_owner_outside_key() || before.accepts_ids && !catalog.is_restoring {
@@ -105,6 +101,31 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
         true => require_generated_id(&table, table.key_columns(), table.key[0], catalog),
         false => Ok(()),
     }
+}
+
+fn set_deferral(mut table: Table, constraint: &str, deferral: Deferral, catalog: &mut Catalog) -> Result {
+    let missing = missing_constraint(&table, constraint);
+    table.foreign_keys.iter_mut().find(|key| key.name == constraint).ok_or(missing)?.rules.deferral = deferral;
+    Ok(catalog.put_table(table)?)
+}
+
+/// A slot names a transaction's rows by the key with which it leaves their storage, and that must be the one they were written under.
+fn require_key_for_slots(before: &Table, catalog: &mut Catalog) -> Result {
+    let after = catalog.named_table(&before.name)?;
+    let Some(key) = before.later_key().filter(|_| before.id == after.id && !before.is_new()) else { return Ok(()) };
+    let has_written = |owner| !catalog.access.keys_written(Fragment { table: before.id, owner }).is_empty();
+    if after.later_key().is_none_or(|it| it.id != key.id)
+        && before.owners(catalog.access.placement()).into_iter().any(has_written)
+        && catalog.publishes(before, Actions::UPDATE.and(Actions::DELETE))?
+    {
+        let name = own_name(&before.name);
+        let message =
+            format!("cannot drop the replica identity of table \"{name}\", which this transaction has written");
+        return Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("Commit the writes first.")
+            .into());
+    }
+    Ok(())
 }
 
 /// The table without the defaults and checks that `alterations` drop or set, even if they give the same words again.

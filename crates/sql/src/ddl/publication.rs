@@ -20,19 +20,19 @@ pub fn run(written: &PublicationStatement, statement: &mut Statement, catalog: &
             };
             let (serial, actions) = (catalog.new_table_id("")?.serial, options.actions.unwrap_or(Actions::ALL));
             let new = Publication::new(name.clone(), serial, actions, members.into_iter());
-            catalog.put_publication(&Publication { is_via_root: options.is_via_root == Some(true), ..new })?;
+            catalog.put_publication(Publication { is_via_root: options.is_via_root == Some(true), ..new })?;
             Ok(Tag::CreatePublication)
         }
         PublicationStatement::Alter { name, change } => {
             let mut publication = catalog.publication(name)?.ok_or_else(|| absent(name))?;
             alter(&mut publication, change, statement, catalog)?;
-            catalog.put_publication(&publication)?;
+            catalog.put_publication(publication)?;
             Ok(Tag::AlterPublication)
         }
         PublicationStatement::Drop { names, if_exists } => {
             for name in names {
                 match catalog.publication(name)? {
-                    Some(_) => catalog.remove_publication(name)?,
+                    Some(publication) => catalog.remove_publication(publication)?,
                     None => excuse(*if_exists, absent(name), statement.notices)?,
                 }
             }
@@ -89,7 +89,7 @@ fn alter(
         }
         Rename(new_name) => {
             require_free(new_name, catalog)?;
-            catalog.remove_publication(&name)?;
+            catalog.remove_publication(publication.clone())?;
             publication.name.clone_from(new_name);
         }
         Owner(owner) => owner::require_administrator(owner, statement, catalog)?,

@@ -3,10 +3,12 @@
 //! The table keeps its name and its columns' places, so all that refers to it stays right. Its rows get a new id, and every site
 //! reclaims the old ones by itself.
 
-use tidemark_base::{Fragment, LayoutId, Lineage, TableId};
+use ring::digest::{Context, SHA256};
+use tidemark_base::{Direction, Fragment, LayoutId, Lineage, TableId};
+use tidemark_value::{Value, wire};
 
 use super::{Statement, index, proof, sequence};
-use crate::catalog::{Catalog, Table, own_name, quoted, written_name};
+use crate::catalog::{Catalog, Renewal, Table, own_name, quoted, written_name};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::run::require_no_deferred_checks;
 use crate::syntax::tree::Name;
@@ -46,12 +48,60 @@ pub fn rewrite(
     renew(old, &mut new, layout, catalog)?;
     // The caller proves those constraints again that the change bears on.
     let mut target = Table { checks: vec![], foreign_keys: vec![], triggers: None, accepts_ids: true, ..new.clone() };
+    // The rows that it is filled with are no writes to the table.
+    target.first_serial = None;
     columns.iter().for_each(|&at| target.columns[at].generation = None);
     catalog.lend_name(TARGET, target)?;
     catalog.lend_name(&old.name, Table { is_being_rewritten: Some(true), ..old.clone() })?;
     statement.query(&insert, catalog)?;
     catalog.remove_table(TARGET)?;
+    if catalog.may_have_sent(old) {
+        let renewal = renewal(old, &new, computed, catalog)?;
+        catalog.note_renewal(old, &new, renewal)?;
+    }
     Ok(catalog.put_table(new)?)
+}
+
+/// What a consumer would notice of a rewrite that has filled `new`.
+fn renewal(old: &Table, new: &Table, computed: &[(usize, &str)], catalog: &mut Catalog) -> Result<Renewal> {
+    let type_in = |table: &Table, at: usize| table.columns.get(at).map(|it| (it.of, it.modifier));
+    let is_changed = |at: usize| computed.iter().any(|it| it.0 == at) || type_in(old, at) != type_in(new, at);
+    let changes_values = new.visible_columns().any(|(at, column)| column.generation.is_none() && is_changed(at));
+    let has_same_key = old.key_columns() == new.key_columns();
+    let key = if has_same_key { new.key_columns() } else { &[] };
+    let may_move =
+        old.key[0] != new.key[0] || old.home != new.home || key.iter().chain(&new.key[..1]).any(|&at| is_changed(at));
+    let moves = may_move && sum_of_keys(old, key, catalog)? != sum_of_keys(new, key, catalog)?;
+    let changes_keys = moves || !has_same_key || key.is_empty();
+    Ok(Renewal { changes_values: changes_values || moves, changes_keys, ..Renewal::default() })
+}
+
+/// A digest of the rows' owners and of the texts in their columns `key`, in any order.
+fn sum_of_keys(table: &Table, key: &[usize], catalog: &mut Catalog) -> Result<u128> {
+    const PAGE: usize = 1024;
+    let (mut sum, mut row, mut text) = (0u128, vec![Value::Null; table.columns.len()], Vec::new());
+    for owner in proof::written_here(table, catalog) {
+        let mut span = Fragment { table: table.id, owner }.span();
+        loop {
+            let page = catalog.access.scan(&span, Direction::Forward, PAGE)?;
+            for (stored_key, stored) in &page.rows {
+                table.decode(stored_key, &stored.value, catalog.access.placement(), &mut row)?;
+                let mut digest = Context::new(&SHA256);
+                for &at in table.key[..1].iter().chain(key) {
+                    text.clear();
+                    wire::write_text(&row[at], &mut text);
+                    text.push(0);
+                    digest.update(&text);
+                }
+                let first = *digest.finish().as_ref().first_chunk().expect("a digest has 32 bytes");
+                sum = sum.wrapping_add(u128::from_be_bytes(first));
+            }
+            if !page.advance(&mut span, Direction::Forward) {
+                break;
+            }
+        }
+    }
+    Ok(sum)
 }
 
 pub fn truncate(
@@ -95,6 +145,7 @@ pub fn truncate(
         require_no_deferred_checks(name, catalog.access)?;
         let mut new = Table { rows_since: Some(statement.context.now.0), ..(*old).clone() };
         renew(&old, &mut new, old.id.layout, catalog)?;
+        catalog.note_renewal(&old, &new, Renewal { is_truncation: true, ..Renewal::default() })?;
         catalog.put_table(new)?;
         for owned in if restarts { catalog.sequences_of(name)? } else { vec![] } {
             let start = owned.start;

@@ -189,6 +189,8 @@ fn alter(mut stored: StoredType, change: &TypeChange, statement: &mut Statement,
             if !changes.iter().all(|change| matches!(change, Alteration::AddColumn { .. })) {
                 require_in_no_table(&stored, catalog)?;
             }
+            // A key gains a field, and so is spelt otherwise.
+            catalog.end_feed_cursors_on_type(stored.oid(), |table, at| table.key_columns().contains(&at))?;
             // No text need name the type in order to use it.
             let watch = Watch::of_names(&[""], catalog)?;
             let oid = stored.oid();
@@ -216,6 +218,7 @@ fn put_and_follow(
     new: &str,
     catalog: &mut Catalog,
 ) -> Result {
+    catalog.end_feed_cursors_on_type(stored.oid(), |_, _| true)?;
     catalog.put_type(stored)?;
     let edit = |(range, word): &(Range<usize>, Word)| is_old(word).then(|| (range.clone(), new.to_owned()));
     watch.follow(|words| words.iter().filter_map(edit).collect(), catalog)

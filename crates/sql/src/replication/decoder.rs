@@ -1,7 +1,7 @@
 //! Merges the feeds that a consumer follows into whole transactions, in position order.
 //!
-//! It goes by **stretches**. Each ends with a tick through which every feed was complete in one read, and goes by that read's
-//! catalog. Within a stretch it holds about a page of each feed, however large a transaction is or however far the consumer is behind.
+//! It goes by **stretches**. Each ends with a tick through which every feed was complete in one read, and goes by what that
+//! read's catalog remembers. Within a stretch it holds about a page of each feed, however large a transaction is or however far the consumer is behind.
 //!
 //! A read may be run several times, so those here change nothing: each returns what is then to be taken.
 
@@ -15,7 +15,7 @@ use super::pgoutput::{Transaction, Writer};
 use super::selection::{Consumer, Followed};
 use super::source::{Page, Source};
 use super::{Holdings, Lsn};
-use crate::catalog::{Actions, Catalog};
+use crate::catalog::Catalog;
 use crate::error::{Checked, Result};
 use crate::role::Grantee;
 
@@ -30,8 +30,8 @@ pub struct Decoder {
     /// The end of the present stretch.
     through: Tick,
     sources: Vec<Source>,
-    /// The storages that end within the stretch by a `TRUNCATE`, in that order.
-    truncations: VecDeque<Arc<Followed>>,
+    /// The storages that end within the stretch and have a successor, in that order.
+    renewals: VecDeque<Arc<Followed>>,
     /// The lowest number that the next transaction can have.
     free: Lsn,
     /// The consumer has the transactions that commit below this.
@@ -71,8 +71,8 @@ pub enum Need {
 impl Decoder {
     /// It counts from the end of `restart`, and sends from `start` on.
     pub fn new(consumer: Consumer, restart: Tick, start: Lsn) -> Self {
-        let (sources, truncations, free, open, writer) = Default::default();
-        Self { consumer, through: restart, sources, truncations, free, start, sent: start, open, writer }
+        let (sources, renewals, free, open, writer) = Default::default();
+        Self { consumer, through: restart, sources, renewals, free, start, sent: start, open, writer }
     }
 
     /// Whether a consumer can have come to `lsn` by the changes up to `offered`.
@@ -89,7 +89,7 @@ impl Decoder {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.truncations.is_empty() || self.sources.iter().any(|it| !it.changes.is_empty() || it.rest.is_some())
+        !self.renewals.is_empty() || self.sources.iter().any(|it| !it.changes.is_empty() || it.rest.is_some())
     }
 
     pub fn survey(&self, grantee: Option<&Grantee>, access: &mut dyn Access) -> Result<Stretch> {
@@ -118,17 +118,16 @@ impl Decoder {
     /// The last stretch must have been written, and this one read at or after the end of `through`, which is no earlier.
     pub fn begin(&mut self, stretch: Stretch, through: Tick) {
         let end = Position::end_of(through);
-        let is_truncated = |it: &Arc<Followed>| {
+        let is_renewed = |it: &Arc<Followed>| {
             it.has_successor && it.ended_at.is_some_and(|at| at <= end && it.actions_at(at).is_some())
         };
-        self.truncations = stretch.followed.into_iter().filter(is_truncated).collect();
+        self.renewals = stretch.followed.into_iter().filter(is_renewed).collect();
         self.sources.clear();
         for (mut source, page) in stretch.sources {
             source.take(page, end);
             self.sources.push(source);
         }
         (self.through, self.consumer.holdings) = (through, stretch.holdings);
-        self.writer.forget_definitions();
     }
 
     pub fn read_on(&self, grantee: Option<&Grantee>, access: &mut dyn Access) -> Result<Refill> {
@@ -168,8 +167,8 @@ impl Decoder {
             } else if self.sources.iter().any(Source::must_read) {
                 return Ok(Need::Refill);
             }
-            let truncated = self.truncations.front().and_then(|it| it.ended_at);
-            let next = self.sources.iter().filter_map(Source::position).chain(truncated).min();
+            let renewed = self.renewals.front().and_then(|it| it.ended_at);
+            let next = self.sources.iter().filter_map(Source::position).chain(renewed).min();
             if let Some(open) = self.open.take() {
                 self.commit(open.transaction, next, out);
             }
@@ -179,25 +178,25 @@ impl Decoder {
                 }
                 return Ok(Need::Stretch);
             };
-            self.open_at(position, out);
+            self.open_at(position, out)?;
         }
         Ok(Need::Room)
     }
 
-    fn open_at(&mut self, position: Position, out: &mut Vec<u8>) {
+    fn open_at(&mut self, position: Position, out: &mut Vec<u8>) -> Checked<()> {
         let sources =
             Vec::from_iter((0..self.sources.len()).filter(|&at| self.sources[at].position() == Some(position)));
-        let truncated = std::iter::from_fn(|| self.truncations.pop_front_if(|it| it.ended_at == Some(position)));
-        let mut truncated = Vec::from_iter(truncated);
+        let renewed = std::iter::from_fn(|| self.renewals.pop_front_if(|it| it.ended_at == Some(position)));
+        let renewed = Vec::from_iter(renewed);
         let count = sources.iter().map(|&at| self.sources[at].count_at(position)).sum::<u64>();
         let first = self.free.max(Lsn::start_of(position.tick));
-        let commit = first.after(count + u64::from(!truncated.is_empty()));
+        let commit = first.after(count + u64::from(!renewed.is_empty()));
         let mut transaction = Transaction::new(position, first, commit, commit >= self.start);
-        if !truncated.is_empty() {
-            truncated.retain(|it| it.actions_at(position).is_some_and(|actions| actions.has(Actions::TRUNCATE)));
-            self.writer.truncate(&mut transaction, &truncated, out);
+        if !renewed.is_empty() {
+            self.writer.renew(&mut transaction, &renewed, out)?;
         }
         (self.free, self.open) = (commit.after(1), Some(Open { position, transaction, sources }));
+        Ok(())
     }
 
     /// `next` is the position of the stretch's next transaction.

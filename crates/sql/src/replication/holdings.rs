@@ -20,6 +20,10 @@ impl Holdings {
         Self(tables.map(|table| (table.oid_serial(), floors(table, access))).collect())
     }
 
+    pub(super) fn has(&self, table: &Table) -> bool {
+        self.0.contains_key(&table.oid_serial())
+    }
+
     /// Fails unless a consumer that had these, and changes up to `sent`, can follow `table` as the site now holds it.
     pub(super) fn check(&self, table: &Table, sent: Position, access: &mut dyn Access) -> Result {
         let now = floors(table, access);

@@ -49,6 +49,11 @@ impl Lsn {
         self.0 & COUNT_MASK == COUNT_MASK
     }
 
+    /// For the second message of a change that takes two.
+    pub fn beside(self) -> Self {
+        Self(self.0 + 1)
+    }
+
     /// The number of the change or the commit that comes so many places later.
     pub fn after(self, places: u64) -> Self {
         Self(self.0 + places * STRIDE)

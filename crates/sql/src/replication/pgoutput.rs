@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::BufMut;
-use tidemark_base::{Change, Fragment, Operation, Placement, Position, TableId};
-use tidemark_value::{CastContext, Timestamp, Value, wire};
+use tidemark_base::{Change, Fragment, Operation, Placement, Position};
+use tidemark_value::{CastContext, Form, Timestamp, Type, Value, wire};
 
 use super::selection::Followed;
 use super::{Lsn, cannot_go_on};
-use crate::catalog::{Actions, Table, TableColumn, split_name};
+use crate::catalog::{Actions, Sending, Table, TableColumn, split_name};
 use crate::error::Checked;
 use crate::feed_cursor::padded_keys;
 use crate::spelling;
@@ -33,8 +33,8 @@ pub(super) struct Transaction {
 pub(super) struct Writer {
     /// As PostgreSQL counts time.
     pub now: i64,
-    /// By a table's OID: the messages that last described it, and the storage whose definition they are known to fit.
-    described: BTreeMap<u32, (Vec<u8>, Option<TableId>)>,
+    /// By a table's OID: the messages that last described it, and the definition that they are known to fit.
+    described: BTreeMap<u32, (Vec<u8>, Option<Arc<Table>>)>,
     row: Vec<Value>,
 }
 
@@ -49,11 +49,6 @@ impl Transaction {
 }
 
 impl Writer {
-    /// Any table may have another definition from here on.
-    pub fn forget_definitions(&mut self) {
-        self.described.values_mut().for_each(|(_, storage)| *storage = None);
-    }
-
     pub fn change(
         &mut self,
         transaction: &mut Transaction,
@@ -62,48 +57,66 @@ impl Writer {
         placement: &Placement,
         out: &mut Vec<u8>,
     ) -> Checked<()> {
-        let (action, kind, tuple) = match change.operation {
-            Operation::Insert => (Actions::INSERT, b'I', b'N'),
-            Operation::Update | Operation::Respell => (Actions::UPDATE, b'U', b'N'),
-            Operation::Delete => (Actions::DELETE, b'D', b'K'),
-        };
-        if transaction.is_wanted && followed.actions_at(change.position).is_some_and(|it| it.has(action)) {
-            let table = &*followed.table;
-            decode(followed, change, placement, &mut self.row)?;
-            wire::require_printable(columns(table).filter(|_| kind != b'D').map(|(at, _)| &self.row[at]))?;
+        let actions = followed.actions_at(change.position).filter(|_| transaction.is_wanted).unwrap_or(Actions::NONE);
+        let kinds = kinds_of(change, followed, actions);
+        let (table, mut lsn) = (followed.table_at(change.position), transaction.next);
+        let mut kinds = kinds.iter().filter(|&&kind| actions.has(kind)).peekable();
+        if kinds.peek().is_some() {
+            decode(followed, table, change, placement, &mut self.row)?;
+            let is_whole = change.operation != Operation::Delete;
+            wire::require_printable(columns(table).filter(|_| is_whole).map(|(at, _)| &self.row[at]))?;
             self.begin(transaction, out);
             self.describe(table, out);
-            data(out, transaction.next, self.now, |out| {
-                out.put_u8(kind);
+        }
+        for &kind in kinds {
+            let is_delete = kind == Actions::DELETE;
+            data(out, lsn, self.now, |out| {
+                out.put_u8(match kind {
+                    Actions::INSERT => b'I',
+                    Actions::UPDATE => b'U',
+                    _ => b'D',
+                });
                 out.put_u32(table_oid(table));
-                out.put_u8(tuple);
+                out.put_u8(if is_delete { b'K' } else { b'N' });
                 out.put_u16(columns(table).count() as u16);
                 for (at, _) in columns(table) {
                     match &self.row[at] {
-                        value if value.is_null() || kind == b'D' && !table.key_columns().contains(&at) => {
-                            out.put_u8(b'n')
-                        }
+                        value if value.is_null() || is_delete && !table.key_columns().contains(&at) => out.put_u8(b'n'),
                         value => with_length(out, b't', 0, |out| wire::write_text(value, out)),
                     }
                 }
             });
+            lsn = lsn.beside();
         }
         transaction.next = transaction.next.after(1);
         Ok(())
     }
 
-    pub fn truncate(&mut self, transaction: &mut Transaction, storages: &[Arc<Followed>], out: &mut Vec<u8>) {
-        if transaction.is_wanted && !storages.is_empty() {
+    /// For the `storages` that the transaction has put others in the place of.
+    pub fn renew(
+        &mut self,
+        transaction: &mut Transaction,
+        storages: &[Arc<Followed>],
+        out: &mut Vec<u8>,
+    ) -> Checked<()> {
+        if let Some(lost) = storages.iter().find(|it| it.ending.is_none() && transaction.is_wanted) {
+            let name = &lost.table.name;
+            return Err(cannot_go_on(format_args!("table {name} was rewritten, and its publication cannot say how")));
+        }
+        let truncated = storages.iter().filter(|it| it.is_truncated());
+        let truncated = Vec::from_iter(truncated.map(|it| it.table_at(transaction.position)));
+        if transaction.is_wanted && !truncated.is_empty() {
             self.begin(transaction, out);
-            storages.iter().for_each(|it| self.describe(&it.table, out));
+            truncated.iter().for_each(|table| self.describe(table, out));
             data(out, transaction.next, self.now, |out| {
                 out.put_u8(b'T');
-                out.put_u32(storages.len() as u32);
+                out.put_u32(truncated.len() as u32);
                 out.put_u8(0);
-                storages.iter().for_each(|it| out.put_u32(table_oid(&it.table)));
+                truncated.iter().for_each(|table| out.put_u32(table_oid(table)));
             });
         }
         transaction.next = transaction.next.after(1);
+        Ok(())
     }
 
     pub fn commit(&self, transaction: Transaction, end: Lsn, out: &mut Vec<u8>) {
@@ -131,17 +144,37 @@ impl Writer {
     }
 
     /// Tells the consumer of the table and of its columns' types, unless it knows them as they are.
-    fn describe(&mut self, table: &Table, out: &mut Vec<u8>) {
-        let (known, storage) = self.described.entry(table_oid(table)).or_default();
-        if storage.replace(table.id) == Some(table.id) {
+    fn describe(&mut self, table: &Arc<Table>, out: &mut Vec<u8>) {
+        let (known, definition) = self.described.entry(table_oid(table)).or_default();
+        if definition.as_ref().is_some_and(|it| Arc::ptr_eq(it, table)) {
             return;
         }
+        *definition = Some(table.clone());
         let mut messages = Vec::new();
         description(table, 0, &mut messages);
         if *known != messages {
             description(table, self.now, out);
             *known = messages;
         }
+    }
+}
+
+/// What stands for `change`, as far as each is among the `actions` that are published.
+fn kinds_of(change: &Change, followed: &Followed, actions: Actions) -> &'static [Actions] {
+    let beginning = followed.beginning.filter(|(at, _)| *at == change.position).and_then(|(_, sending)| sending);
+    let is_sent_again = followed.ended_at == Some(change.position)
+        && matches!(followed.ending, Some(Sending::Updates | Sending::Replacements));
+    match (change.operation, beginning) {
+        (_, Some(Sending::Nothing)) => &[],
+        (_, Some(Sending::Updates)) => &[Actions::UPDATE],
+        (_, Some(Sending::Replacements)) => &[Actions::DELETE, Actions::INSERT],
+        (Operation::Insert, _) => &[Actions::INSERT],
+        (Operation::Delete, _) => &[Actions::DELETE],
+        (Operation::Replace, _) if !(actions.has(Actions::UPDATE) && actions.has(Actions::INSERT)) => {
+            &[Actions::DELETE, Actions::INSERT]
+        }
+        _ if is_sent_again => &[],
+        (Operation::Update | Operation::Respell | Operation::Replace, _) => &[Actions::UPDATE],
     }
 }
 
@@ -194,8 +227,21 @@ fn description(table: &Table, now: i64, out: &mut Vec<u8>) {
 }
 
 /// Fills in the new row, or for a delete the key. A feed has no old rows, so only the primary key can say which row is meant.
-fn decode(followed: &Followed, change: &Change, placement: &Placement, row: &mut Vec<Value>) -> Checked<()> {
-    let (table, is_insert) = (&*followed.table, change.operation == Operation::Insert);
+fn decode(
+    followed: &Followed,
+    table: &Table,
+    change: &Change,
+    placement: &Placement,
+    row: &mut Vec<Value>,
+) -> Checked<()> {
+    let is_outline = |of: Type, _| of.user().is_some_and(|user| matches!(user.form, Form::Outline { .. }));
+    if let Some((_, lost)) =
+        columns(table).find(|(_, it)| it.of.user().is_some() && it.of.has_part(it.modifier, &is_outline))
+    {
+        let (column, table) = (&lost.name, &table.name);
+        return Err(cannot_go_on(format_args!("the type of column {column} of table {table} is no longer known")));
+    }
+    let is_insert = change.operation == Operation::Insert;
     let unknown_row =
         |why: &str| cannot_go_on(format_args!("a row of table {} was updated or deleted, {why}", table.name));
     if !is_insert && table.primary_key().is_none() {
@@ -209,11 +255,14 @@ fn decode(followed: &Followed, change: &Change, placement: &Placement, row: &mut
         row[at] = table.columns[at].modifier.apply(std::mem::take(&mut row[at]), CastContext::Assignment)?;
     }
     let owner = Fragment::of(&change.key).owner;
-    let built_at = followed.key_built_at.iter().find(|it| it.0 == owner).map(|it| it.1);
+    let is_last_key = table.later_key().map(|it| it.id) == followed.table.later_key().map(|it| it.id);
+    let built_at = followed.key_built_at.iter().find(|it| is_last_key && it.0 == owner).map(|it| it.1);
     let is_known = match change.operation {
         Operation::Insert => true,
         Operation::Respell => false,
-        Operation::Update => table.later_key().is_none() || Some(change.position) > table.key_added_at.max(built_at),
+        Operation::Update | Operation::Replace => {
+            table.later_key().is_none() || Some(change.position) > table.key_added_at.max(built_at)
+        }
         Operation::Delete => !spelling::is_kept(table) || spelling::decode(table, &change.value, row)?,
     };
     if !is_known {

@@ -87,6 +87,16 @@ impl Slot {
         Ok(Catalog::new(access).history()? == self.history)
     }
 
+    /// Fails if the site no longer holds the rows that it did when a slot began at this `snapshot`.
+    pub fn require_copies_of(snapshot: Position, access: &mut dyn Access) -> Result {
+        for (name, ..) in Self::peek_at_all(access)?.iter().filter(|it| Position::end_of(it.1.began) == snapshot) {
+            let holdings = Self::holdings(name, access)?;
+            let tables = Catalog::new(access).tables()?;
+            tables.iter().filter(|it| holdings.has(it)).try_for_each(|it| holdings.check(it, snapshot, access))?;
+        }
+        Ok(())
+    }
+
     pub fn is_active(&self, present: Tick) -> bool {
         self.sender.is_some_and(|sender| present.since(sender.seen) < Self::TERM)
     }

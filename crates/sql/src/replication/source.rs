@@ -60,9 +60,9 @@ impl Source {
         self.rest = rest.filter(|_| count == changes.len());
         changes.truncate(count);
         self.next = changes.last().map_or(self.next, |last| (last.seq, last.position));
-        // What a transaction writes to a storage that it then ends has no effect.
-        let Followed { ended_at, .. } = *self.followed;
-        let is_counted = |at| ended_at.is_none_or(|end| at < end) && self.followed.actions_at(at).is_some();
+        // What a transaction writes to a storage that it then truncates has no effect.
+        let (end, is_truncated) = (self.followed.ended_at.unwrap_or(Position::MAX), self.followed.is_truncated());
+        let is_counted = |at| (at < end || at == end && !is_truncated) && self.followed.actions_at(at).is_some();
         self.changes.extend(changes.into_iter().filter(|change| is_counted(change.position)));
     }
 

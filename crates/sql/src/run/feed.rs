@@ -206,7 +206,7 @@ impl<'run> Machine<'run> {
         let mut row = vec![Value::Null; table.columns.len()];
         let (operation, deleted) = match change.operation {
             Operation::Insert => ("insert", false),
-            Operation::Update | Operation::Respell => ("update", false),
+            Operation::Update | Operation::Respell | Operation::Replace => ("update", false),
             Operation::Delete => ("delete", true),
         };
         table.decode_key(&change.key, self.access.placement(), &mut row)?;
@@ -217,7 +217,8 @@ impl<'run> Machine<'run> {
             let spelt = if deleted { Some(change.value.clone()) } else { spelling::of(table, Some(&change.value))? };
             if change.operation == Operation::Respell
                 || !spelling::decode(table, &spelt.unwrap_or_default(), &mut row)?
-                || change.operation == Operation::Update && self.precedes_later_key(table, change)?
+                || matches!(change.operation, Operation::Update | Operation::Replace)
+                    && self.precedes_later_key(table, change)?
             {
                 let message =
                     format!("change {seq} of table {} may spell its key otherwise than the row did", table.name);

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Direction, Fragment, Row, Stop};
+use tidemark_base::{Direction, Fragment, Position, Row, Stop};
 use tidemark_value::Value;
 
 use super::expr::Values;
@@ -17,7 +17,7 @@ use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Sink};
 
-use crate::catalog::Table;
+use crate::catalog::{Actions, Catalog, Table};
 use crate::error::{Checked, Error, Result, fail, sqlstate};
 use crate::plan::{Action, Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
 use crate::setting::{KNOWN_DUMP_EDITION, RESTORING, changed};
@@ -92,7 +92,7 @@ impl<'run> Machine<'run> {
     }
 
     #[inline]
-    pub fn require_writable(&self, write: &Write) -> Result {
+    pub fn require_writable(&mut self, write: &Write) -> Result {
         if let Some(home) = &write.table.home {
             self.require_home(write, home)?;
         }
@@ -104,7 +104,21 @@ impl<'run> Machine<'run> {
             let message = format!("cannot change materialized view \"{}\"", write.table.name);
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into());
         }
+        if write.table.key_name.is_empty() || write.table.key_added_at == Some(Position::MAX) {
+            self.require_nameable_rows(write)?;
+        }
         self.require_restored(&write.table)
+    }
+
+    #[inline(never)]
+    fn require_nameable_rows(&mut self, write: &Write) -> Result {
+        let action = match &write.kind {
+            WriteKind::Insert(insert) if !matches!(insert.conflict, Conflict::Update(..)) => return Ok(()),
+            _ if self.is_restoring() => return Ok(()),
+            kind if kind.deletes() => Actions::DELETE,
+            _ => Actions::UPDATE,
+        };
+        Catalog::new(self.access).require_nameable_rows(&write.table, action)
     }
 
     /// Refuses a write elsewhere even if it would change no row, so that it is not told apart by what a stale copy holds.

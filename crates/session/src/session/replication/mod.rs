@@ -57,6 +57,8 @@ impl<H: Host> Session<H> {
                            except that one with SNAPSHOT 'use' must be the first in its block";
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message).into());
         }
+        // As with any other statement, the snapshot that it has exported ends here.
+        self.exported = None;
         let tag = match command {
             ReplicationCommand::IdentifySystem => self.identify_system().await.map(|()| "IDENTIFY_SYSTEM")?,
             ReplicationCommand::CreateSlot { name, snapshot } => {
@@ -72,7 +74,7 @@ impl<H: Host> Session<H> {
     }
 
     /// `SET TRANSACTION SNAPSHOT`. The transaction sees just the rows whose later changes the slot sends.
-    pub(super) fn import_snapshot(&mut self, name: &str) -> Result<()> {
+    pub(super) async fn import_snapshot(&mut self, name: &str) -> Result<()> {
         self.require_block("SET TRANSACTION SNAPSHOT")?;
         if self.block.transaction.is_some() {
             let message = "SET TRANSACTION SNAPSHOT must be called before any query";
@@ -81,6 +83,10 @@ impl<H: Host> Session<H> {
         let invalid = |_| SqlError::invalid_parameter(format!("invalid snapshot identifier: \"{name:.63}\""));
         let position = name.parse::<Position>().map_err(invalid)?;
         self.exported = self.pin(position);
+        // It is read by the copies that the site has now, and the slot goes by those that it began with.
+        let present = Freshness { max_lag: Some(Duration::ZERO), after: None };
+        let check = move |_: Option<&Grantee>, access: &mut dyn Access| Slot::require_copies_of(position, access);
+        self.read_patiently_as(None, present, check).await?;
         self.settings.set(AT, Some(name), true)?;
         self.settings.set(SCOPE, Some("held"), true)
     }
@@ -136,7 +142,7 @@ impl<H: Host> Session<H> {
         self.write_slot(SlotWrite { name: name.clone(), expected, slot: Some(again), holdings: None }).await?;
         match snapshot {
             SnapshotUse::Export => self.exported = pin,
-            SnapshotUse::Use => self.import_snapshot(&snapshot_name)?,
+            SnapshotUse::Use => self.import_snapshot(&snapshot_name).await?,
             SnapshotUse::Nothing => {}
         }
         let exported = if snapshot == SnapshotUse::Export { Value::text(snapshot_name) } else { Value::Null };
@@ -214,11 +220,21 @@ impl<H: Host> Session<H> {
         freshness: Freshness,
         read: impl Fn(Option<&Grantee>, &mut dyn Access) -> Result<T, Error> + Send + Sync + 'static,
     ) -> Result<(T, Position)> {
+        self.read_patiently_as(self.runner.identity.clone(), freshness, read).await
+    }
+
+    async fn read_patiently_as<T: Send + 'static>(
+        &mut self,
+        identity: Option<Arc<Identity>>,
+        freshness: Freshness,
+        read: impl Fn(Option<&Grantee>, &mut dyn Access) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> Result<(T, Position)> {
         let (began, read) = (self.host().now(), Arc::new(read));
         loop {
-            let read = read.clone();
+            let (read, identity) = (read.clone(), identity.clone());
             let attempt = move |reader: &Reader| {
-                Reader { request: ReadRequest { began, freshness, ..reader.request }, ..*reader }.read(&*read)
+                let request = ReadRequest { began, freshness, ..reader.request };
+                Reader { request, identity: identity.as_deref(), ..*reader }.read(&*read)
             };
             match self.in_background(attempt).await? {
                 Read::Done(value, position) => return Ok((value, position)),

@@ -100,17 +100,19 @@ impl<H: Host> Session<H> {
         } else if from > Lsn(0) && from < Lsn::start_of(slot.began) {
             return Err(cannot_go_on(format_args!("it began at {}, after {from}", Lsn::end_of(slot.began))));
         }
-        if !from.is_reading() {
-            slot.confirmed = slot.confirmed.max(from);
-        }
-        if slot.confirmed.is_whole() && slot.confirmed.tick() <= slot.offered.tick {
-            (slot.restart, slot.publications) = (slot.confirmed.tick(), Vec::new());
+        // The consumer may not have saved what it asks to skip, so that confirms nothing.
+        let start = if from.is_reading() { slot.confirmed } else { slot.confirmed.max(from) };
+        let whole_tick = |lsn: Lsn| Some(lsn.tick()).filter(|&tick| lsn.is_whole() && tick <= slot.offered.tick);
+        slot.restart = whole_tick(slot.confirmed).unwrap_or(slot.restart);
+        let restart = whole_tick(start).unwrap_or(slot.restart);
+        if whole_tick(start).is_some() {
+            slot.publications.clear();
         }
         let consumer = Consumer { publications, holdings, offered: slot.offered };
-        let (decoder, now) = (Decoder::new(consumer, slot.restart, slot.confirmed), self.host().now());
+        let (decoder, now) = (Decoder::new(consumer, restart, start), self.host().now());
         let (new_holdings, publications, output, restarts) = Default::default();
         let work = Work { decoder, need: Need::Stretch, floor: slot.offered, new_holdings, publications, output };
-        let sent = slot.confirmed;
+        let sent = start;
         let mut stream =
             Stream { name, slot, restarts, sent, written_at: now, told_at: now, heard_at: now, is_reply_due: true };
         self.save(&mut stream, None).await?;
@@ -172,17 +174,19 @@ impl<H: Host> Session<H> {
 
     /// Sends what there is, and listens to the consumer, at least `until` then. Returns whether it has sent CopyDone.
     async fn attend(&mut self, stream: &mut Stream, until: Option<Moment>) -> Result<bool, Failure> {
+        let mut is_sent = true;
         loop {
             let (now, time) = (self.host().now(), self.host().wall_clock().0);
-            if stream.is_reply_due || now.since(stream.told_at) >= BEAT {
+            if is_sent && (stream.is_reply_due || now.since(stream.told_at) >= BEAT) {
                 keepalive(&mut self.replies.output, stream.sent, time, now.since(stream.heard_at) >= ASK_AFTER);
                 (stream.told_at, stream.is_reply_due) = (now, false);
             }
             if now.since(stream.written_at) >= BEAT {
                 self.save(stream, None).await?;
             }
-            self.replies.flush(&mut self.runner.host).await?;
-            let left = until.map_or(Duration::ZERO, |until| until.since(self.runner.host.now()));
+            // A consumer that is busy reads nothing, and its slot must be renewed all the same.
+            is_sent = self.runner.host.send_within(&mut self.replies.output, BEAT / 2).await?;
+            let left = until.filter(|_| is_sent).map_or(Duration::ZERO, |until| until.since(self.runner.host.now()));
             let has_input = self.host().receive(Some(left), true).await?;
             if self.take_feedback(stream)? {
                 return Ok(true);
@@ -191,7 +195,7 @@ impl<H: Host> Session<H> {
             } else if self.runner.host.now().since(stream.heard_at) > SILENCE_MAX {
                 let message = "terminating walsender process due to replication timeout";
                 return Err(Hangup::from(SqlError::new(sqlstate::ADMIN_SHUTDOWN, message)).into());
-            } else if !has_input || left.is_zero() {
+            } else if is_sent && (!has_input || left.is_zero()) {
                 return Ok(false);
             }
         }

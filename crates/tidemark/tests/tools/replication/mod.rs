@@ -2,6 +2,8 @@
 
 mod consumer;
 mod gaps;
+mod migrations;
+mod random_migrations;
 mod stock;
 
 use self::consumer::{Consumer, connect, create_slot};
@@ -64,12 +66,16 @@ fn whole_transactions_come_in_order_and_a_consumer_goes_on_after_any_of_them() {
         assert!(all[had + 1..].iter().all(|it| *it == (consumer.next().unwrap(), consumer.end)), "after {had}");
         consumer.finish();
     }
-    // One that keeps no place of its own goes on from what it has confirmed.
+    // One that keeps no place of its own goes on from what it has confirmed, and asking for a place confirms nothing.
     let mut consumer = follow(&cluster, "p", 0);
-    consumer.expect(&["U t(1,98)", "U t(1,99)"]);
+    assert!(all[..103].iter().all(|it| *it == (consumer.next().unwrap(), consumer.end)));
     consumer.confirm(consumer.end);
     consumer.finish();
-    follow(&cluster, "p", 0).expect(&["U t(1,100)"]);
+    for from in [0, all[5].1] {
+        let mut consumer = follow(&cluster, "p", from);
+        consumer.expect(&["U t(1,100)"]);
+        consumer.finish();
+    }
 }
 
 /// As Debezium does with a slot that it has not made.
@@ -149,12 +155,11 @@ fn a_consumer_that_is_behind_gets_what_was_published_at_the_time() {
             "DELETE FROM t; DELETE FROM u",
             &both(4),
             "ALTER PUBLICATION p SET (publish = 'insert, delete')",
-            "DELETE FROM u",
         ],
     );
-    let mut consumer = follow(&cluster, "p", 0);
-    consumer.expect(&["I t(1)", "I u(2)", "I t(3) I u(3)", "D t(1)", "I t(4) I u(4)"]);
-    assert!(consumer.next().unwrap_err().ends_with("the table has no primary key"));
+    check_fails(&mut wire, "DELETE FROM u", "55000");
+    run(&mut wire, &["DELETE FROM t"]);
+    follow(&cluster, "p", 0).expect(&["I t(1)", "I u(2)", "I t(3) I u(3)", "D t(1)", "I t(4) I u(4)", "D t(4)"]);
 }
 
 #[test]
@@ -166,7 +171,7 @@ fn a_running_consumer_follows_changes_of_the_schema() {
         ("ALTER TABLE t ADD n int DEFAULT 7; UPDATE t SET v = 'b'", "U t(1,b,7)"),
         ("ALTER TABLE t DROP v; ALTER TABLE t RENAME TO r; UPDATE r SET n = 8", "U r(1,8)"),
         ("INSERT INTO r VALUES (2); TRUNCATE r; INSERT INTO r VALUES (3)", "T r I r(3,7)"),
-        ("ALTER TABLE r ALTER n TYPE text USING 'x' || n", "T r I r(3,x7)"),
+        ("ALTER TABLE r ALTER n TYPE text USING 'x' || n", "U r(3,x7)"),
         ("DROP TABLE r; CREATE TABLE k (id int, v text); INSERT INTO k VALUES (1, 'a')", "I k(1,a)"),
         ("ALTER TABLE k ADD PRIMARY KEY (id)", ""),
         ("UPDATE k SET v = 'b'", "U k(1,b)"),

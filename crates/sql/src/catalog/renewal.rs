@@ -1,0 +1,138 @@
+//! What a transaction has done to a table's rows by giving them new storage, and so what a slot must send for it.
+//!
+//! The new storage's feed has every row as an insert, whether the table had it before or not. A [`Renewal`] says what else is known.
+//! It is stored beside the former storage, and so is a disk format.
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Access, encoding};
+
+use super::{Actions, Catalog, Table, own_name, unreadable};
+use crate::error::{Result, fail, sqlstate};
+
+/// By the serial of the former storage. Format 12's release neither writes nor reads them.
+const RENEWAL: u8 = b'e';
+/// In the transaction's scratch, before the first serial of a table that it has rewritten: that key's serial, and the renewal so far.
+const REWRITTEN: &[u8] = b"rewritten";
+
+/// The writes that it counts are those to the new storage. Earlier ones are in the feed of the former one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Renewal {
+    #[n(0)]
+    pub is_truncation: bool,
+    #[n(1)]
+    pub changes_values: bool,
+    /// Whether a row's present key and owner may not find it among those that a consumer has.
+    #[n(2)]
+    pub changes_keys: bool,
+    #[n(3)]
+    pub has_inserts: bool,
+    #[n(4)]
+    pub has_deletes: bool,
+}
+
+/// How the rows with which a storage begins are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sending {
+    Nothing,
+    Updates,
+    /// Each as a delete and an insert, which suits a consumer whether it has the row or not.
+    Replacements,
+    /// A `TRUNCATE` and inserts. A subscriber refuses that for a table that a foreign key refers to.
+    Reload,
+}
+
+impl Renewal {
+    /// For one of which nothing was noted.
+    pub fn between(old: &Table, new: &Table) -> Self {
+        let is_truncation = old.rows_since != new.rows_since;
+        Self { is_truncation, changes_values: true, changes_keys: true, has_inserts: true, has_deletes: true }
+    }
+
+    /// None if the `actions` that are published cannot say it. `table` is as it is afterwards.
+    pub fn sending(self, actions: Actions, table: &Table) -> Option<Sending> {
+        let has_key = table.primary_key().is_some();
+        let owes_updates = self.changes_values && has_key && actions.has(Actions::UPDATE);
+        let owes_inserts = self.has_inserts && actions.has(Actions::INSERT);
+        let owes_deletes = self.has_deletes && actions.has(Actions::DELETE);
+        let can_name_rows = has_key && !self.changes_keys && !owes_deletes;
+        let can_reload = actions.has(Actions::TRUNCATE) && actions.has(Actions::INSERT);
+        if self.is_truncation {
+            Some(Sending::Reload)
+        } else if !owes_updates && !owes_inserts && !owes_deletes {
+            let is_of_use = (self.changes_values || self.has_deletes) && can_reload && table.referenced_by.is_empty();
+            Some(if is_of_use { Sending::Reload } else { Sending::Nothing })
+        } else if can_name_rows && !owes_inserts {
+            Some(Sending::Updates)
+        } else if can_name_rows && actions.has(Actions::DELETE) {
+            Some(Sending::Replacements)
+        } else {
+            can_reload.then_some(Sending::Reload)
+        }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            is_truncation: self.is_truncation || other.is_truncation,
+            changes_values: self.changes_values || other.changes_values,
+            changes_keys: self.changes_keys || other.changes_keys,
+            has_inserts: self.has_inserts || other.has_inserts,
+            has_deletes: self.has_deletes || other.has_deletes,
+        }
+    }
+}
+
+impl Catalog<'_> {
+    /// Whether a consumer may have rows of `table` that this transaction has not taken away.
+    pub fn may_have_sent(&mut self, table: &Table) -> bool {
+        table.is_publishable() && (!table.is_new() || self.access.scratch().get(&scratch_key(table)).is_some())
+    }
+
+    /// Adds to what is known of a table that this transaction has turned from `old` into `new`. Fails if no slot could send that.
+    pub fn note_renewal(&mut self, old: &Table, new: &Table, more: Renewal) -> Result {
+        if !self.may_have_sent(old) {
+            return Ok(());
+        }
+        let known = self.access.scratch().get(&scratch_key(old)).map(|it| encoding::decode::<(u32, Renewal)>(it));
+        let known = known.transpose().map_err(|_| unreadable())?;
+        let (serial, renewal) = known.map_or((old.id.serial, more), |(serial, earlier)| (serial, earlier.and(more)));
+        if known == Some((serial, renewal)) {
+            return Ok(());
+        }
+        let cannot_say = |it: &super::Publication| it.has(new) && renewal.sending(it.actions, new).is_none();
+        if let Some(publication) = self.publications()?.into_iter().find(cannot_say) {
+            let (table, publication) = (own_name(&new.name), publication.name);
+            let message = format!(
+                "publication \"{publication}\" could not send what this does to the rewritten table \"{table}\""
+            );
+            let hint = "Insert and delete rows before the rewrite, or in a later transaction. \
+                        To give rows other keys, publish both insert and truncate.";
+            return Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into());
+        }
+        // After a TRUNCATE all rows are new, whatever follows.
+        let noted = (!renewal.is_truncation).then(|| encoding::encode(&(serial, renewal)).into());
+        self.access.scratch().set(scratch_key(old), noted);
+        self.access.put(key(serial), encoding::encode(&renewal).into())?;
+        Ok(())
+    }
+}
+
+/// For a row that is about to be put or deleted, in a table to which this transaction has given new storage.
+#[cold]
+pub fn note_write_to_renewed(table: &Table, key: &[u8], is_put: bool, access: &mut dyn Access) -> Result {
+    if !Catalog::new(access).may_have_sent(table) {
+        return Ok(());
+    }
+    let is_update = is_put && access.get(key)?.is_some();
+    let (has_inserts, has_deletes) = (is_put && !is_update, !is_put);
+    let more = Renewal { changes_values: is_update, has_inserts, has_deletes, ..Renewal::default() };
+    Catalog::new(access).note_renewal(table, table, more)
+}
+
+pub(super) fn key(serial: u32) -> Bytes {
+    super::key(RENEWAL, &serial.to_string())
+}
+
+fn scratch_key(table: &Table) -> Bytes {
+    [REWRITTEN, &table.oid_serial().to_be_bytes()].concat().into()
+}
