@@ -35,6 +35,9 @@ pub struct PlacementStatus {
     /// The owners whose restored rows are closed to writers until the operator accepts them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restored_unaccepted: Vec<String>,
+    /// The lost sites that have been removed, and whose rows have yet to be accepted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unaccepted_losses: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,6 +132,7 @@ impl View {
             voters,
             admin_sites: self.context.base_plan.settings.admin_sites.clone(),
             restored_unaccepted,
+            unaccepted_losses: placement.spec().losses().map(|it| placement.site_name(it.site).to_owned()).collect(),
             ..Default::default()
         }
     }

@@ -136,7 +136,7 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
         bail!("the cluster already has tables, functions or roles; restore into a new one, started without --schema");
     }
     torn.retain(|owner| topology.owners().any(|known| known == owner));
-    let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position))?;
+    let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position), &folder)?;
     manifest.age = progress.keep_age(now.abs_diff(taken))?;
     let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =

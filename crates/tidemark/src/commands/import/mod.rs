@@ -86,11 +86,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         say!("The schema can be imported. The file has {rows} rows for {tables} tables. Nothing has been changed.");
         return Ok(());
     }
-    let Arguments { dump, progress, .. } = &import.arguments;
+    let (Arguments { dump, progress, .. }, folder) = (&import.arguments, import.arguments.folder.open()?);
     let path = progress.clone().unwrap_or_else(|| dump.with_added_extension("progress"));
     let begin_again = format!("To begin again, drop what has been imported, and remove {}.", path.display());
     let purpose = format!("import {} {}", import.home, digest_of(joined(&import.before_rows).as_bytes()));
-    let progress = Arc::new(Progress::open(&path, &purpose).map_err(|error| match error.is::<CannotResume>() {
+    let progress = Arc::new(Progress::open(&path, &purpose, &folder).map_err(|error| match error.is::<CannotResume>() {
         true => anyhow!("an earlier run had another schema or other options.\n{begin_again}"),
         false => anyhow!("{error:#}; see --progress"),
     })?);
@@ -251,10 +251,13 @@ impl Import {
     /// Runs `sql` at the home as one transaction, unless an earlier run has.
     fn once(&self, progress: &Progress, sql: &str) -> anyhow::Result<()> {
         let request_id = progress.request_id(sql);
-        if sql.is_empty() || progress.is_done(&request_id) {
+        if sql.is_empty() {
             return Ok(());
         }
         let mut home = Writer::new(self.endpoints.direct(&self.home)?, 0);
+        if progress.is_done(&request_id) {
+            return self.runtime.block_on(progress.require_kept(&mut home, &request_id, None));
+        }
         match self.runtime.block_on(home.write(&request_id, &(joined(&self.settings) + sql), &[])) {
             Err(failure) if failure.code() != ALREADY_COMMITTED => Err(failure.into()),
             _ => progress.note_done(&request_id),

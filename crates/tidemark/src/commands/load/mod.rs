@@ -163,7 +163,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     source.remarks().iter().for_each(|remark| note!("{remark}"));
     let (statement, source) = (source.statement(&table, &arguments.table), Arc::new(source));
     let progress_file = arguments.progress.clone().unwrap_or_else(|| path.with_added_extension("progress"));
-    let progress = Progress::open(&progress_file, &statement);
+    let progress = Progress::open(&progress_file, &statement, &folder);
     let progress = Arc::new(progress.map_err(|error| anyhow::anyhow!("{error:#}; see --progress"))?);
     let job = Job {
         statement,
@@ -353,7 +353,8 @@ impl Load {
                     "an earlier run loaded another cluster, or {table} has been made anew or truncated since; nothing was sent."
                 ))
             );
-            let rows = parts.filter(|it| it.outcome == Outcome::Loaded).map(|it| it.rows.end - it.rows.start).sum();
+            let loaded = parts.filter(|it| it.outcome == Outcome::Loaded);
+            let rows = loaded.clone().map(|it| it.rows.end - it.rows.start).sum();
             let owners = self.routes.owners().filter(|it| it.1 == site).map(|it| it.0);
             ensure!(
                 self.job.allows_deletions || destination.may_have(&mut writer, owners, table, rows).await?,
@@ -361,6 +362,9 @@ impl Load {
                     "an earlier run loaded {rows} rows at {site}, and {table} now has fewer; nothing was sent."
                 ))
             );
+            for part in loaded.filter(|_| !self.job.allows_deletions) {
+                self.progress.require_kept(&mut writer, &self.progress.request_id_of(part), Some(part.sent_at)).await?;
+            }
         }
         Ok(())
     }

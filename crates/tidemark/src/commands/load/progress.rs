@@ -2,6 +2,7 @@
 //!
 //! Each [`Part`] of the input is noted durably before it is sent, so a later run knows of all rows that may be in the table.
 //! Its outcome need not be durable: the part is then sent again, and the site knows it by its request id for 24 hours.
+//! The notes hold for one history of one cluster, so a site is asked for all that it has yet to forget.
 //! The name is random, so that a new load of the same file is not taken for a repeat.
 
 use std::collections::{BTreeMap, HashSet};
@@ -12,12 +13,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use ring::digest;
 use ring::rand::{SystemRandom, generate};
 use serde::{Deserialize, Serialize};
 
-use super::CannotResume;
+use tidemark_harness::Writer;
+
+use super::{ALREADY_COMMITTED, CannotResume, REQUEST_ID_TAKEN};
+use crate::local::Folder;
 
 const START: &str = "tidemark load, format 3, ";
 const PURPOSE_START: &str = "for ";
@@ -28,6 +32,8 @@ pub struct Progress {
     path: PathBuf,
     file: Locked,
     first_line: String,
+    /// The id of the cluster that this run is for.
+    cluster: String,
     known: Mutex<Known>,
 }
 
@@ -40,7 +46,7 @@ pub struct Part {
     /// A digest of the job's statement.
     pub job: String,
     pub site: String,
-    /// The identity of the table that it was sent to, which no table of any other cluster has.
+    /// The identity of the table that it was sent to, which outlives a restore from a URL.
     pub table: String,
     /// Counted among the file's rows for that site.
     pub rows: Range<u64>,
@@ -72,6 +78,8 @@ enum Note {
     Age(u64),
     /// A job, and the site for which it batches each owner's rows.
     Routes(String, BTreeMap<String, String>),
+    /// The id of the cluster that all the notes are about, and a time before the first. The files of format 12 lack it.
+    Cluster(String, u64),
 }
 
 #[derive(Default)]
@@ -81,12 +89,49 @@ struct Known {
     tables: BTreeMap<String, String>,
     age: u64,
     routes: BTreeMap<String, BTreeMap<String, String>>,
+    cluster: Option<(String, u64)>,
 }
 
 impl Progress {
-    /// Until something may have taken effect, the file may be taken over for another `purpose`, as after a mistyped table.
-    pub fn open(path: &Path, purpose: &str) -> anyhow::Result<Self> {
-        Self::open_for(path, Some(purpose))
+    /// Until something may have taken effect, the file may be taken over for another `purpose` or cluster, as after a mistyped table.
+    pub fn open(path: &Path, purpose: &str, folder: &Folder) -> anyhow::Result<Self> {
+        Self::open_for(path, Some(purpose))?.at_cluster(folder.cluster_id()?.unwrap_or_default())
+    }
+
+    fn at_cluster(mut self, cluster: String) -> anyhow::Result<Self> {
+        if self.known().is_unused() {
+            self.note(Note::Cluster(cluster.clone(), now()), true)?;
+        }
+        ensure!(
+            self.known().cluster.as_ref().is_none_or(|(noted, _)| *noted == cluster),
+            "an earlier run loaded another cluster, such as the one that this was restored from, so nothing was sent. To begin \
+             again, take out of this one what it has of that run, and remove {}",
+            self.path.display()
+        );
+        self.cluster = cluster;
+        Ok(self)
+    }
+
+    /// Fails unless the `site` knows `request_id`, which is noted as done at `time`, or else since the file was begun.
+    /// One that it may have forgotten is taken on trust, if the file names its cluster.
+    pub async fn require_kept(&self, site: &mut Writer, request_id: &str, time: Option<u64>) -> anyhow::Result<()> {
+        let since = self.known().cluster.as_ref().map(|&(_, since)| time.unwrap_or(since));
+        if since.is_some_and(|it| now().saturating_sub(it) > REQUEST_IDS_KEPT.as_secs()) {
+            return Ok(());
+        }
+        match site.rehearse(&format!("SELECT tidemark.request_id('{request_id}')"), &[]).await {
+            Err(failure) if [ALREADY_COMMITTED, REQUEST_ID_TAKEN].contains(&failure.code()) => Ok(()),
+            Err(failure) => Err(failure).context("cannot ask what an earlier run has loaded"),
+            Ok(()) if since.is_some() => {
+                bail!(CannotResume("the cluster has lost part of what an earlier run loaded; nothing more was sent.".into()))
+            }
+            Ok(()) => bail!(CannotResume(format!(
+                "the cluster does not know of all that an earlier run loaded, so nothing more was sent. If that run is over a day \
+                 old, and was at this very cluster, which has not been restored since, add this line to {}:\n{}",
+                self.path.display(),
+                serde_json::to_string(&Note::Cluster(self.cluster.clone(), 0))?
+            ))),
+        }
     }
 
     fn open_for(path: &Path, purpose: Option<&str>) -> anyhow::Result<Self> {
@@ -106,12 +151,11 @@ impl Progress {
             if let Some(purpose) = purpose.map(|it| format!("{PURPOSE_START}{it:?}"))
                 && text.lines().rfind(|line| line.starts_with(PURPOSE_START)) != Some(&purpose)
             {
-                let is_unused = known.done.is_empty() && known.parts.values().all(|part| !part.may_be_loaded());
-                ensure!(is_unused, CannotResume("it is from a load with another table or format".into()));
+                ensure!(known.is_unused(), CannotResume("it is from a load with another table or format".into()));
                 write!(file, "\n{purpose}")?;
                 file.sync_all()?;
             }
-            anyhow::Ok(Self { path: path.into(), file: locked, first_line, known: known.into() })
+            anyhow::Ok(Self { path: path.into(), file: locked, first_line, cluster: String::new(), known: known.into() })
         };
         open().with_context(|| format!("cannot note the progress in {}", path.display()))
     }
@@ -256,10 +300,15 @@ impl std::fmt::Display for Part {
 }
 
 impl Known {
+    fn is_unused(&self) -> bool {
+        self.done.is_empty() && self.parts.values().all(|part| !part.may_be_loaded())
+    }
+
     fn take(&mut self, note: Note) {
         match note {
             Note::Part(part) => drop(self.parts.insert((part.job.clone(), part.site.clone(), part.rows.start), part)),
             Note::Done(request_id) => drop(self.done.insert(request_id)),
+            Note::Cluster(id, since) => self.cluster = Some((id, since)),
             Note::Age(age) => self.age = age,
             Note::Routes(job, sites) => drop(self.routes.insert(job, sites)),
             Note::Tables(tables) => self.tables.extend(tables),
@@ -290,15 +339,30 @@ fn begin(file: &mut File, path: &Path) -> anyhow::Result<String> {
 mod tests {
     use super::*;
 
+    fn open(path: &Path, purpose: &str, cluster: &str) -> anyhow::Result<Progress> {
+        Progress::open_for(path, Some(purpose))?.at_cluster(cluster.into())
+    }
+
+    #[test]
+    fn a_file_belongs_to_the_first_cluster_at_which_it_takes_effect() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("progress");
+        open(&path, "COPY notes", "mistaken").unwrap();
+        open(&path, "COPY notes", "first").unwrap().note_done("step").unwrap();
+
+        assert!(open(&path, "COPY notes", "mistaken").is_err());
+        assert!(open(&path, "COPY notes", "first").unwrap().is_done("step"));
+    }
+
     #[test]
     fn a_load_whose_first_try_named_the_wrong_table_can_be_resumed() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("progress");
-        let id = Progress::open(&path, "COPY mistake").unwrap().request_id("rows");
-        Progress::open(&path, "COPY notes").unwrap().note_done(&id).unwrap();
+        let id = open(&path, "COPY mistake", "first").unwrap().request_id("rows");
+        open(&path, "COPY notes", "first").unwrap().note_done(&id).unwrap();
 
-        assert!(Progress::open(&path, "COPY mistake").is_err());
-        let resumed = Progress::open(&path, "COPY notes").unwrap();
+        assert!(open(&path, "COPY mistake", "first").is_err());
+        let resumed = open(&path, "COPY notes", "first").unwrap();
         assert!(resumed.is_done(&id));
         assert_eq!(resumed.request_id("rows"), id);
     }
@@ -307,10 +371,10 @@ mod tests {
     fn the_lock_ends_with_the_load_though_the_file_is_still_open() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("progress");
-        let first = Progress::open(&path, "COPY notes").unwrap();
-        assert!(Progress::open(&path, "COPY notes").is_err());
+        let first = open(&path, "COPY notes", "first").unwrap();
+        assert!(open(&path, "COPY notes", "first").is_err());
         let _inherited = first.file.0.try_clone().unwrap();
         drop(first);
-        Progress::open(&path, "COPY notes").unwrap();
+        open(&path, "COPY notes", "first").unwrap();
     }
 }

@@ -1,6 +1,6 @@
 //! Chooses the backup that a retirement reads. Nothing that has been saved is left out unless the operator gives it up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use crate::commands::backup::continuous::copy_ends::note_copies;
 use crate::commands::backup::continuous::lost_port::extract_sites;
 use crate::local::Folder;
 use crate::output::note;
+use crate::survey::{Member, Roster, ask_each};
 
 pub const GIVE_UP: &str = "--give-up-saved-writes";
 
@@ -64,8 +65,21 @@ impl Backups {
         if lost.is_empty() {
             return Ok(given_folder.map(Arc::new));
         }
-        let (standing, lost) = (job::ask_others(folder, lost).await?.1, Vec::from_iter(lost.keys().cloned()));
+        let ((others, standing), lost) = (job::ask_others(folder, lost).await?, Vec::from_iter(lost.keys().cloned()));
         let configured = folder.roster()?.cluster.settings.backup;
+        let mut in_use = urls_in_use(&others).await;
+        // Those questions may all have gone unanswered.
+        if let Some(told) = &standing.in_force.settings.backup {
+            in_use.entry(told.to.clone()).or_insert_with(|| "an admin site".into());
+        }
+        if let Some((url, node)) = in_use.iter().find(|(url, _)| configured.as_ref().is_none_or(|it| it.to != **url)) {
+            ensure!(
+                given_url.is_some() || self.give_up_saved_writes,
+                "{node} saves to {url}, which is not the [backup] of this folder. Give --backup with the URL to which {} has \
+                 saved, and --key-file if it has a key. To do without it, give {GIVE_UP}",
+                list(lost.iter())
+            );
+        }
         let default = configured.as_ref().filter(|_| !self.give_up_saved_writes);
         if let Some(url) = given_url.or(default.map(|it| &*it.to)) {
             ensure!(
@@ -84,7 +98,7 @@ impl Backups {
             return Ok(extracted?.map(Arc::new));
         }
         // A later run may be given the URL.
-        if configured.is_some() {
+        if configured.is_some() || !in_use.is_empty() {
             note_copies(folder, &lost, &standing).await?;
         }
         let Some(mut backup) = given_folder else { return Ok(None) };
@@ -111,6 +125,15 @@ impl Backups {
         );
         Ok(Some(Arc::new(backup)))
     }
+}
+
+/// Each with a node that saves to it. A node takes its `[backup]` from its own file, which may have changed at a restart.
+async fn urls_in_use(others: &Roster) -> BTreeMap<String, String> {
+    let ask = async |member: Member| {
+        let url = member.admin.plans().await.ok()?.in_force.settings().backup.as_ref()?.to.clone();
+        Some((url, member.name))
+    };
+    ask_each(&others.members, ask).await.into_iter().flatten().collect()
 }
 
 /// Reads every site whose rows are unaccepted, `lost` or not, together with those that it is gathered with.

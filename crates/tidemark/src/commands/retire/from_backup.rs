@@ -41,6 +41,7 @@ pub struct Target {
     pub placement: Placement,
     /// The latest first.
     pub gathered: Vec<Gathered>,
+    pub gives_up_saved_writes: bool,
     /// Of the tables that exist, and of those that have one.
     pub layouts: BTreeMap<String, LayoutId>,
     pub homes: BTreeMap<String, String>,
@@ -154,10 +155,11 @@ impl Backup {
             let (first, heirs) = (gathered.first(), LostHeirs::new(to, self, place)?);
             match self.of(first).resume(to, first, None)? {
                 Ok(progress) => stranded += self.of(first).load_sites((to, place), &heirs, progress)?,
-                Err(advice) if place == 0 => bail!(advice),
-                Err(advice) => {
-                    note!("warning: nothing more of {} is loaded, since {advice}.", to.placement.site_name(first))
-                }
+                Err(advice) if place == 0 || !to.gives_up_saved_writes => bail!(advice),
+                Err(_) => note!(
+                    "warning: nothing more is loaded of what {} itself had saved, since an earlier run read another backup.",
+                    to.placement.site_name(first)
+                ),
             }
         }
         ensure!(
@@ -201,7 +203,13 @@ impl Backup {
     /// Gives advice instead if the progress is that of another backup.
     fn resume(&self, to: &Target, site: SiteId, round: Round) -> anyhow::Result<Result<Progress, String>> {
         let (path, end) = (to.progress_file(site, round), self.manifest.ends.get(to.placement.site_name(site)));
-        match Progress::open(&path, end.unwrap_or(&self.manifest.position)) {
+        match Progress::open(&path, end.unwrap_or(&self.manifest.position), &to.folder) {
+            // Rows that another gathering has brought would be deleted too, and never be loaded again.
+            Err(error) if error.is::<CannotResume>() && to.gathered.len() > 1 => Ok(Err(format!(
+                "rows of {} may have been loaded from another backup. Name the one that the earlier runs read, with \
+                 --earlier-backup if it is an older folder, or give {GIVE_UP} and no --backup to go on without the rest",
+                to.placement.site_name(site)
+            ))),
             Err(error) if error.is::<CannotResume>() => Ok(Err(format!(
                 "rows may have been loaded from another backup. To use this one, delete them at the heir after \
                  `SET {USE_UNACCEPTED_ROWS} = on`, and then remove {}",

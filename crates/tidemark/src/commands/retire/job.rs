@@ -16,7 +16,8 @@ use super::backups::GIVE_UP;
 use super::from_backup::{Backup, Target};
 use super::gathered::Gathered;
 use super::losses::Losses;
-use super::{Arguments, POLL_INTERVAL, appointing, find_silent, indexes, list, moved_rows, orphans};
+use super::watch::{Listeners, Watch};
+use super::{Arguments, POLL_INTERVAL, appointing, indexes, list, moved_rows, orphans};
 use crate::commands::apply::standing::Standing;
 use crate::commands::apply::{nodes, progress};
 use crate::local::Folder;
@@ -34,8 +35,10 @@ pub struct Job {
     pub folder: Folder,
     pub heirs: Heirs,
     pub is_lost: bool,
-    /// Whether they are lost and have not handed over, so that their removal gives up their last writes.
-    pub gives_up_writes: bool,
+    /// Those that are lost and have not handed over, so that their removal gives up their last writes.
+    pub given_up: BTreeSet<String>,
+    watch: Watch,
+    gives_up_running: bool,
     pub backup: Option<Arc<Backup>>,
     /// How a later run names that backup.
     pub backup_options: String,
@@ -62,13 +65,16 @@ impl Job {
         heirs: Heirs,
         is_lost: bool,
         backup: Option<Arc<Backup>>,
+        watch: Watch,
         arguments: &Arguments,
     ) -> anyhow::Result<Self> {
         let mut job = Self {
             folder,
             heirs,
             is_lost,
-            gives_up_writes: false,
+            given_up: BTreeSet::new(),
+            watch,
+            gives_up_running: arguments.give_up_running,
             backup,
             backup_options: arguments.backups.options(),
             gives_up_saved_writes: arguments.backups.give_up_saved_writes,
@@ -77,10 +83,26 @@ impl Job {
         let outlook = job.look().await?;
         job.check_earlier_loss(&outlook, arguments)?;
         job.preview(&outlook).await?;
-        if job.gives_up_writes && !arguments.give_up_request_ids {
+        if !job.given_up.is_empty() && !arguments.give_up_request_ids {
             job.require_traced_requests(&outlook).await?;
         }
         Ok(job)
+    }
+
+    /// Why the sites that it gives up may be running.
+    pub async fn doubts(&self) -> anyhow::Result<Vec<String>> {
+        if self.given_up.is_empty() { Ok(Vec::new()) } else { self.watch.doubts(&self.given_up).await }
+    }
+
+    /// Must come just before each step that rests on their loss.
+    async fn require_stopped(&self, standing: &Standing) -> anyhow::Result<()> {
+        let placement = &standing.in_force.placement;
+        let serving = placement.spec().sites_in_service().into_iter().map(|it| placement.site_name(it).to_owned());
+        let (lost, survivors): (BTreeSet<_>, _) = serving.partition(|it| self.heirs.contains_key(it));
+        if lost.is_empty() {
+            return Ok(());
+        }
+        self.watch.require_stopped(&lost, &survivors, self.gives_up_running).await
     }
 
     /// Returns whether nothing is left to accept. If it `is_last` of the command's jobs, it does not wait for the heir's standby.
@@ -150,6 +172,7 @@ impl Job {
             return Ok(());
         };
         let (mut others, standing) = ask_others(&self.folder, &self.heirs).await?;
+        self.require_stopped(&standing).await?;
         let is_needed = |name| standing.in_force.placement.site_named(name).is_some();
         let sites = others.cluster.sites.iter().filter(|it| is_needed(&it.name) || standing.reached.contains(&it.name));
         others.cluster.sites = sites.cloned().collect();
@@ -185,10 +208,9 @@ impl Job {
         let named = self.heirs.iter().filter(|(site, _)| in_force.placement.site_named(site).is_some());
         let (spec, is_gathered) = (in_force.placement.spec(), in_force.placement.sealed_sites().next().is_none());
         // A lost site's copies come only with the acceptance, and the order must suit the placement without them until then.
-        // But a standby usually lacks nothing, and the cluster then goes on to the acceptance with the same plan.
-        let goes_to_standby =
-            named.clone().next().is_some() && named.clone().all(|(site, heir)| spec.standbys.get(site) == Some(heir));
-        let present = match self.is_lost && (!is_gathered || named.clone().next().is_some() && !goes_to_standby) {
+        // But if no row is incomplete, the cluster goes on to the acceptance by itself, with the same plan.
+        let awaits_operator = self.is_lost && !self.shown.is_empty();
+        let present = match awaits_operator && (!is_gathered || named.clone().next().is_some()) {
             true => named.fold(spec.as_in_file(), |spec, (site, heir)| spec.handed_over(site, heir).without(site)),
             false => {
                 named.fold(spec.with_loss_accepted(), |spec, (site, heir)| spec.inherited(site, heir).without(site))
@@ -302,6 +324,9 @@ impl Job {
     }
 
     async fn ask_for(&self, step: RetirementStep, outlook: &Outlook) -> anyhow::Result<()> {
+        if step == RetirementStep::Seal {
+            self.require_stopped(&outlook.standing).await?;
+        }
         self.announce(step);
         // The backup's request ids must be back first, since whole rows are open to writers as soon as they have been gathered.
         if step == RetirementStep::Gather {
@@ -335,7 +360,9 @@ impl Job {
     /// promised none.
     async fn follow(&self, outlook: &Outlook, number: u32) -> anyhow::Result<()> {
         let silence = async {
-            while find_silent(&outlook.survivors, self.heirs.keys().cloned().collect(), HANDOVER_PATIENCE)
+            let (mut listeners, sites) = (Listeners::new(outlook.survivors.clone()), || self.heirs.keys().cloned());
+            while listeners
+                .find_silent(sites().collect(), HANDOVER_PATIENCE, Duration::MAX)
                 .await
                 .is_ok_and(|silent| silent.is_empty())
             {}
@@ -410,6 +437,7 @@ impl Job {
             survivors: self.topology(outlook)?,
             placement: placement.clone(),
             gathered: Gathered::all(&self.folder, placement),
+            gives_up_saved_writes: self.gives_up_saved_writes,
             layouts: outlook.standing.layouts.clone(),
             homes: outlook.standing.homes.clone(),
         };

@@ -22,8 +22,8 @@ mod other_folders;
 mod preview;
 mod request_ids;
 mod untraced;
+mod watch;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -32,19 +32,13 @@ use tidemark_base::{Heirs, Stage};
 
 use self::backups::Backups;
 use self::job::Job;
-use super::apply::standing::leaders;
+use self::watch::{ECHOES_FOR, Listeners, WATCHED_FOR, Watch};
 use crate::commands::backup::continuous::copy_ends::note_of_copies;
 use crate::commands::backup::continuous::lost_port::remove_extracted;
 use crate::local::{Folder, FolderArgument};
-use crate::output::say;
+use crate::output::{note, say};
 use crate::survey::Roster;
 
-/// A site counts as lost only if no other has heard from it for this long. That is ample for an election.
-const WATCHED_FOR: Duration = Duration::from_secs(3);
-/// By then the pings that a site sent before it died have arrived, and no longer count as recent.
-const ECHOES_FOR: Duration = Duration::from_millis(1500);
-/// How long a watch waits for any other site to have a leader.
-const LEADERLESS_MAX: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -64,9 +58,13 @@ pub struct Arguments {
     #[arg(long)]
     yes: bool,
 
-    /// If no other site hears from it, give up all that it has committed and not yet sent. This attests that it has been stopped for good
+    /// If no other site hears from it and none of its nodes answers, give up all that it has committed and not yet sent. This attests that it has been stopped for good
     #[arg(long)]
     lost: bool,
+
+    /// With --lost, give it up although a node of it answers or is paused. All that it goes on to sell is lost too
+    #[arg(long, requires = "lost")]
+    give_up_running: bool,
 
     #[command(flatten)]
     backups: Backups,
@@ -79,7 +77,7 @@ pub struct Arguments {
     #[arg(long, requires = "yes")]
     accept: bool,
 
-    /// Stop waiting, and fail, after this long. The change that is under way goes on
+    /// Stop waiting, and fail, after this long. The change that is under way goes on. Listening for 3 s and reading the backup do not count
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u64>,
 }
@@ -88,21 +86,25 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, names) = (arguments.folder.open()?, arguments.sites.join(", "));
     let unchanged = || format!("cannot retire {names}; nothing has been changed");
-    let (lost, live) = sort_out(&folder, arguments.heirs().with_context(unchanged)?).await.with_context(unchanged)?;
+    let (start, heirs) = (Instant::now(), arguments.heirs().with_context(unchanged)?);
+    let timeout = Duration::from_secs(arguments.timeout.unwrap_or(u32::MAX.into()));
+    let (lost, live, watch) = sort_out(&folder, heirs, timeout).await.with_context(unchanged)?;
+    let time_left = timeout.saturating_sub(start.elapsed().saturating_sub(ECHOES_FOR + WATCHED_FOR));
     forget_earlier_outages(&folder, &lost).await.with_context(unchanged)?;
     let mut extracted = Extracted { dir: folder.path.clone(), is_kept: lost.is_empty() };
     let backup = arguments.backups.open(&folder, &arguments.sites, &lost).await.with_context(unchanged)?;
     let turns =
         [lost.clone()].into_iter().filter(|it| !it.is_empty()).chain(live.into_iter().map(|it| Heirs::from([it])));
     let (mut turns, mut has_begun) = (turns.peekable(), false);
-    let deadline = tokio::time::Instant::now() + Duration::from_secs(arguments.timeout.unwrap_or(u32::MAX.into()));
+    let deadline = tokio::time::Instant::now() + time_left;
     while let Some(heirs) = turns.next() {
         let (is_lost, sites) = (heirs == lost, list(heirs.keys()));
-        let job = Job::prepare(folder.clone(), heirs, is_lost, backup.clone(), &arguments).await;
+        let job = Job::prepare(folder.clone(), heirs, is_lost, backup.clone(), watch.clone(), &arguments).await;
         let job =
             job.with_context(|| if has_begun { format!("cannot go on to retire {sites}") } else { unchanged() })?;
-        let lacks_consent = job.gives_up_writes && !arguments.lost;
+        let (lacks_consent, doubts) = (!job.given_up.is_empty() && !arguments.lost, job.doubts().await?);
         if !arguments.yes {
+            doubts.iter().for_each(|doubt| note!("warning: {doubt}."));
             turns.flatten().for_each(|(site, heir)| say!("Then {site} hands over all its rows to {heir}."));
             say!("\nNothing has been changed. Add --yes{} to go on.", if lacks_consent { " --lost" } else { "" });
             return Ok(());
@@ -112,6 +114,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "{sites} cannot hand over, and nothing has been changed. Bring it back, and run this again. If it is gone for good, \
              make sure that it is stopped, and add --lost to give up its last writes"
         );
+        watch::require_none(&doubts, arguments.give_up_running).with_context(unchanged)?;
+        doubts.iter().for_each(|doubt| note!("warning: {doubt}."));
         (has_begun, extracted.is_kept) = (true, extracted.is_kept || is_lost);
         let outcome = tokio::time::timeout_at(deadline, job.carry_out(arguments.accept, turns.peek().is_none())).await;
         let outcome =
@@ -162,8 +166,8 @@ impl Arguments {
     }
 }
 
-/// Those that are lost, and the others.
-async fn sort_out(folder: &Folder, heirs: Heirs) -> anyhow::Result<(Heirs, Heirs)> {
+/// Those that are lost, the others, and a watch on the former.
+async fn sort_out(folder: &Folder, heirs: Heirs, timeout: Duration) -> anyhow::Result<(Heirs, Heirs, Watch)> {
     let (others, standing) = job::ask_others(folder, &heirs).await?;
     let placement = &standing.in_force.placement;
     let is_at_switch = standing.unfinished.as_ref().is_some_and(|change| change.stage == Stage::Switch);
@@ -171,43 +175,21 @@ async fn sort_out(folder: &Folder, heirs: Heirs) -> anyhow::Result<(Heirs, Heirs
     let is_needed =
         |site| !placement.is_retired(site) || is_at_switch || placement.spec().loss.is_some() || heirs.len() > 1;
     let watched = heirs.keys().filter(|name| placement.site_named(name).is_some_and(is_needed));
-    let silent = find_silent(&others, watched.cloned().collect(), WATCHED_FOR).await?;
+    let roster = folder.roster()?;
+    // The folder may have missed a change of the addresses, and so may the node that has told of the plan.
+    let planned =
+        Roster::new(roster.cluster.going_by(&standing.in_force), roster.secrets.clone(), roster.authority_file.clone())?;
+    let mut listeners = Listeners::new(others);
+    let silent = listeners.find_silent(watched.cloned().collect(), WATCHED_FOR, timeout).await?;
+    let mut nodes = Vec::from_iter(roster.members.into_iter().chain(planned.members).filter(|it| silent.contains(&it.site)));
+    nodes.sort_by_key(|it| it.addresses.admin.to_string());
+    nodes.dedup_by_key(|it| it.addresses.admin.to_string());
     let is_sealed = |name: &str| placement.spec().losses().any(|loss| placement.site_name(loss.site) == name);
     let (lost, live) = heirs.clone().into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site));
-    let cluster = folder.roster()?.cluster;
-    let [of_all, of_lost] = [&heirs, &lost].map(|it| appointing::appointment(&cluster, it).is_some());
+    let [of_all, of_lost] = [&heirs, &lost].map(|it| appointing::appointment(&roster.cluster, it).is_some());
     let is_over = heirs.keys().all(|site| placement.site_named(site).is_none());
     ensure!(of_all == of_lost || is_over, job::ONLY_ADMIN_SITE);
-    Ok((lost, live))
-}
-
-/// Those of `sites` that no leader of `others` hears from for as long as `patience`. With no leader there is nobody to listen, so
-/// the watch then begins again.
-async fn find_silent(
-    others: &Roster,
-    mut sites: BTreeSet<String>,
-    patience: Duration,
-) -> anyhow::Result<BTreeSet<String>> {
-    let start = Instant::now();
-    let (mut heard_at, mut led_at) = (start, start);
-    while !sites.is_empty() && heard_at.elapsed() < patience {
-        let leaders = leaders(others.members.iter()).await;
-        if leaders.is_empty() {
-            let names = list(sites.iter());
-            ensure!(led_at.elapsed() < LEADERLESS_MAX, "no other site has a leader to say whether {names} still runs");
-            heard_at = Instant::now();
-        } else {
-            led_at = Instant::now();
-        }
-        let is_heard = |site: &String| leaders.iter().any(|(_, it)| it.core.placement.sites_heard.contains(site));
-        if start.elapsed() > ECHOES_FOR {
-            sites.retain(|site| !is_heard(site));
-        } else if sites.iter().any(is_heard) {
-            heard_at = Instant::now();
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    Ok(sites)
+    Ok((lost, live, listeners.keep_watch(folder, nodes)?))
 }
 
 fn list<'a>(names: impl Iterator<Item = &'a String>) -> String {

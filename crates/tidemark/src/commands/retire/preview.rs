@@ -64,14 +64,7 @@ impl Job {
                     }
                     show_loss(site, heir, !outrun.is_empty());
                     show_inheritance(outlook, site, heir).await;
-                    match advice_of(site).await {
-                        Some(Some(advice)) => note!("warning: {site} is running: {advice}"),
-                        Some(None) => note!(
-                            "warning: {site} is running, and only cut off. Mend the link, and it can hand over alive."
-                        ),
-                        None => {}
-                    }
-                    self.gives_up_writes = true;
+                    self.given_up.insert(site.clone());
                 }
                 let is_handover = self.heirs.keys().any(|site| standing.aim.placement.spec().heirs.contains_key(site));
                 let given_up = standing

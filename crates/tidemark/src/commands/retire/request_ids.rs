@@ -20,7 +20,7 @@ impl Backup {
         let placement = &to.placement;
         for (place, gathered) in to.gathered.iter().enumerate() {
             let (owners, first) = (to.owners_of_ids(place), gathered.first());
-            let progress = Progress::open(&to.file(first, "requests"), "request ids")?;
+            let progress = Progress::open(&to.file(first, "requests"), "request ids", &to.folder)?;
             let (mut cluster, backup) = (to.cluster(progress)?, self.of(first));
             let mut presumed = to.presumed_parts(place);
             presumed.retain(|_, (_, parts)| !parts.is_empty());

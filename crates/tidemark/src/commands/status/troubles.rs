@@ -37,6 +37,7 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
         lines.push(format!("{}.", advice_on_lost_disks(&lost.name)));
     }
     lines.extend(unaccepted_restore(sites));
+    lines.extend(unfinished_retirement(sites));
     lines.extend(between_sites(sites));
     // A site that is wholly silent has had its line.
     let nodes = sites.iter().filter(|site| site.statuses().next().is_some()).flat_map(|site| &site.nodes);
@@ -68,6 +69,14 @@ fn unaccepted_restore(sites: &[Site]) -> Option<String> {
     let owners = Some(latest.restored_unaccepted.join(", ")).filter(|it| !it.is_empty())?;
     Some(format!(
         "The restored rows of {owners} may be INCOMPLETE, and refuse writers until `tidemark restore --accept`."
+    ))
+}
+
+fn unfinished_retirement(sites: &[Site]) -> Option<String> {
+    let latest = sites.iter().filter_map(|site| Some(&site.best_status()?.placement)).max_by_key(|it| it.number)?;
+    let lost = Some(latest.unaccepted_losses.join(", ")).filter(|it| !it.is_empty())?;
+    Some(format!(
+        "The retirement of {lost} is UNFINISHED, and no standby gets its rows until then. Run `tidemark retire` again."
     ))
 }
 

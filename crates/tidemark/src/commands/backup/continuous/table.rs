@@ -33,7 +33,7 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
             manifest.definitions("table").find(|it| it.name == table.name).context("it has no definition")?;
         let parts = TableParts::of_copy(&definition.statement, &new)?;
         table.name.clone_from(&new);
-        let mut cluster = Cluster::new(endpoints, topology, Progress::open(&scratch.join("progress"), &new)?)?;
+        let mut cluster = Cluster::new(endpoints, topology, Progress::open(&scratch.join("progress"), &new, folder)?)?;
         cluster
             .define(&format!("{}; {}", parts.create, table.closing_statement(true)))?
             .with_context(|| format!("cannot make {new}"))?;
