@@ -76,7 +76,7 @@ fn unfinished_retirement(sites: &[Site]) -> Option<String> {
     let latest = sites.iter().filter_map(|site| Some(&site.best_status()?.placement)).max_by_key(|it| it.number)?;
     let lost = Some(latest.unaccepted_losses.join(", ")).filter(|it| !it.is_empty())?;
     Some(format!(
-        "The retirement of {lost} is UNFINISHED, and no standby gets its rows until then. Run `tidemark retire` again."
+        "The retirement of {lost} is UNFINISHED, so its rows may refuse writers or lack a second copy. Run `tidemark retire` again."
     ))
 }
 
