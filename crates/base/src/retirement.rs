@@ -173,7 +173,8 @@ impl Retirement {
             RetirementStep::Stock => (&self.last, self.reordered(spec.clone())),
         };
         // Where some rows had no copy, the cluster will not go on unasked. But the others open to writers, and need a second copy.
-        let ends_here = step == RetirementStep::Gather && next.losses().any(|it| it.holders.values().any(Vec::is_empty));
+        let ends_here =
+            step == RetirementStep::Gather && next.losses().any(|it| it.holders.values().any(Vec::is_empty));
         let next = match step {
             RetirementStep::HandOver | RetirementStep::Stock => PlacementSpec { deferred: [].into(), ..next },
             _ if ends_here => PlacementSpec { deferred: [].into(), ..next },

@@ -14,6 +14,7 @@ use tidemark_base::{Access, Direction, Fragment, OwnerId, Row, Span};
 use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
+use crate::compile::has_domain;
 use crate::error::Result;
 use crate::indexing::{self, PAGE_ROWS, STEP_BYTES};
 use crate::run::{describe_entry, index_entry};
@@ -37,7 +38,10 @@ pub fn step(from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
     for table in &tables {
         for owner in table.owners(placement) {
             let rows = Fragment { table: table.id, owner };
-            if placement.may_be_torn(rows) && placement.writers(owner).first() == Some(&site) {
+            // Rows from a backup are loaded under the table's constraints, but not under those of its domains.
+            let has_domains = table.columns.iter().any(|it| has_domain(it.of, it.modifier));
+            let is_untried = placement.may_be_torn(rows) || has_domains && placement.withheld(rows).is_some();
+            if is_untried && placement.writers(owner).first() == Some(&site) {
                 let entries = |index: &Index| index.entries_in(Fragment { table: index.id, owner }.span());
                 parts.push((rows.span(), table, owner, None));
                 parts.extend(in_force(table).map(|index| (entries(index), table, owner, Some(index))));

@@ -85,7 +85,7 @@ pub use stored::{
     literals_of_table, literals_of_view, meaning, sequences_behind_default, sequences_in_default,
 };
 pub use trigger::{check_condition, compile_truncation, trigger_callee};
-pub use user_type::check_domain;
+pub use user_type::{check_domain, has_domain};
 use variable::Variable;
 pub use view::compile_view;
 pub use write::require_givable_id;

@@ -6,7 +6,7 @@ use tidemark_value::Modifier;
 use super::proof::{self, Rule};
 use super::user_type::{is_not, part_type};
 use super::{Statement, excuse, made_up_name, texts};
-use crate::catalog::{Catalog, Check, Domain, StoredType, TypeKind, own_name, quoted, uses_type};
+use crate::catalog::{Catalog, Check, Domain, StoredType, Table, TypeKind, own_name, quoted, uses_type};
 use crate::compile::{Setting, check_domain};
 use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::Renaming;
@@ -125,6 +125,23 @@ fn prove(
         }
     }
     Ok(())
+}
+
+/// What has been proved of the rows of `table` for its columns' domains. One inside another type has had its constraints all along.
+pub fn proved_conditions(table: &Table, catalog: &mut Catalog) -> Result<Vec<String>> {
+    let mut conditions = Vec::new();
+    for (_, column) in table.visible_columns() {
+        let mut part = (column.of, column.modifier);
+        while let Some((domain, false)) = part.1.domain(part.0) {
+            let stored = catalog.domain(domain)?;
+            let checks = stored.checks.iter().filter(|it| !it.is_not_valid).map(|it| it.source.as_str());
+            for condition in stored.not_null.then_some("VALUE IS NOT NULL").into_iter().chain(checks) {
+                conditions.push(about_column(condition, &column.name)?);
+            }
+            part = (stored.of, stored.modifier);
+        }
+    }
+    Ok(conditions)
 }
 
 /// `condition` with a column in place of `VALUE`.

@@ -9,7 +9,7 @@ mod column;
 mod comment;
 mod dependents;
 mod derived;
-mod domain;
+pub(crate) mod domain;
 pub mod extension;
 mod foreign_key;
 mod function;

@@ -9,13 +9,14 @@
 //! - `divided`: the last value of a sequence that has been divided among the sites.
 
 pub mod a4fe59d;
+mod dumped_types;
 pub mod last_writes;
 mod publications;
 pub mod requests;
 pub mod state;
 mod user_types;
 
-pub use user_types::DumpedTypes;
+pub use dumped_types::DumpedTypes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,7 +33,7 @@ use crate::role::Role;
 use crate::setting::{AT, KNOWN_DUMP_EDITION, changed};
 use crate::syntax::parse_statement;
 use crate::syntax::scan::{Piece, pieces};
-use crate::syntax::schema_tree::{Alteration, IndexKind, Schema, TableOptions};
+use crate::syntax::schema_tree::{Alteration, CreateTable, IndexKind, Schema, TableOptions};
 use crate::syntax::tree::{Name, Statement};
 use crate::system::argument;
 
@@ -112,25 +113,29 @@ fn catalog_name(name: &Name) -> String {
     full_name(name.qualifier.as_deref().unwrap_or(PUBLIC), &name.name)
 }
 
+fn created_table(statement: &str) -> Checked<CreateTable> {
+    match parse_statement(statement)? {
+        Statement::Schema(Schema::CreateTable(table)) => Ok(table),
+        _ => Err(syntax_error("expected CREATE TABLE")),
+    }
+}
+
 impl TableParts {
     /// Its rows' versions will be above `version_base`.
     pub fn of(statement: &str, types: &DumpedTypes, version_base: u64) -> Checked<Self> {
-        Self::named(statement, types, version_base, None)
+        Self::of_table(&created_table(statement)?, types, version_base)
     }
 
-    /// For a table like it with another name.
-    pub fn of_copy(statement: &str, name: &str) -> Checked<Self> {
-        Self::named(statement, &DumpedTypes::default(), 0, Some(parse_name(name)?))
+    /// For a table like it with another name, in a cluster whose types are those of `now`.
+    pub fn of_copy(statement: &str, (types, now): (&DumpedTypes, &DumpedTypes), name: &str) -> Checked<Self> {
+        let mut table = created_table(statement)?;
+        table.name = parse_name(name)?;
+        table.constraints.primary_keys.iter_mut().for_each(|(label, _)| *label = None);
+        table.columns.iter_mut().for_each(|column| column.type_name = types.stand_in(&column.type_name, now));
+        Self::of_table(&table, now, 0)
     }
 
-    fn named(statement: &str, types: &DumpedTypes, version_base: u64, name: Option<Name>) -> Checked<Self> {
-        let Statement::Schema(Schema::CreateTable(mut table)) = parse_statement(statement)? else {
-            return Err(syntax_error("expected CREATE TABLE"));
-        };
-        if let Some(name) = name {
-            table.name = name;
-            table.constraints.primary_keys.iter_mut().for_each(|(label, _)| *label = None);
-        }
+    fn of_table(table: &CreateTable, types: &DumpedTypes, version_base: u64) -> Checked<Self> {
         let (mut parts, mut alterations, mut column_types) = (Vec::new(), Vec::new(), Vec::new());
         for column in &table.columns {
             let (name, (of, written)) = (quoted(&column.name), types.resolve(&column.type_name)?);

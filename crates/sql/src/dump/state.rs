@@ -16,6 +16,7 @@
 //! - `awaits restore`: a table that may have only some of its rows so far.
 //! - `id column`, `id sequence`: of a table that accepts ids, and whose owner is outside its key.
 //! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
+//! - `ranks`: an enum, and what rows store for each of its labels.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
 //! - `counter`: a sequence, and in JSON its floor, this site's counter and whole blocks, and how far former sites have got.
 
@@ -26,7 +27,7 @@ use tidemark_base::{Access, Direction, Formats, Fragment};
 use tidemark_value::Value;
 
 use super::{add_foreign_key, require_administrator};
-use crate::catalog::{Catalog, Counter, Sequence, Table, quoted, written_name};
+use crate::catalog::{Catalog, Counter, Sequence, Table, TypeKind, quoted, written_name};
 use crate::ddl::id_sequence;
 use crate::drawing;
 use crate::error::Result;
@@ -104,6 +105,11 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
                     format!("{} {}", placement.owner_name(parent), placement.owner_name(child)),
                 );
             }
+        }
+    }
+    for stored in catalog.stored_types()? {
+        if let TypeKind::Enum(labels) = &stored.kind {
+            add("ranks", &stored.name, String::from_iter(labels.iter().map(|(rank, _)| format!("{rank} "))));
         }
     }
     for sequence in catalog.sequences()? {

@@ -7,7 +7,8 @@ use tidemark_value::{SqlError, Value, Zone};
 
 use super::scan::LARGE_ROW_BYTES;
 use super::{BYTES_PER_EIGHTH, Held, Machine};
-use crate::catalog::{Check, Privilege, Table};
+use crate::catalog::{Check, Privilege, RowRule, Table};
+use crate::compile::compile_rule;
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::Write;
 use crate::setting::{TRUST_EXISTING_ROWS, changed};
@@ -44,11 +45,20 @@ impl Machine<'_> {
                 format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
             return Err(self.violation(write, fail(sqlstate::NOT_NULL_VIOLATION, message).with_column(name)));
         }
-        for (check, Check { name, .. }) in write.checks.iter().zip(&table.checks) {
+        for (check, Check { name, source, is_not_valid }) in write.checks.iter().zip(&table.checks) {
             let uses = Zone::uses();
             if self.unscoped(|machine| machine.truth(check))? == Some(false) {
                 // A row from a backup has passed it in its writer's zone, which nobody knows now.
-                if Zone::uses() != uses && (self.is_restoring() || self.brings_back_lost_row(write)?) {
+                let uses_zone = Zone::uses() != uses;
+                if uses_zone && self.is_restoring() {
+                    continue;
+                }
+                // It may also be older than the check, or have passed it at another time.
+                if self.brings_back_lost_row(write)?
+                    && (uses_zone
+                        || *is_not_valid
+                        || !compile_rule(table, &RowRule::new(table, source), self.access)?.is_steady)
+                {
                     continue;
                 }
                 let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);

@@ -8,8 +8,9 @@ use tidemark_base::{Fragment, OwnerId, Row};
 use tidemark_value::Value;
 
 use super::{Machine, bare_plan};
-use crate::catalog::{Index, RowRule, Table, quoted};
+use crate::catalog::{Catalog, Index, RowRule, Table, quoted};
 use crate::compile::{CompiledRule, compile_rule};
+use crate::ddl::domain::proved_conditions;
 use crate::error::{Error, Result};
 use crate::indexing::{self, Progress, Stage};
 use crate::plan::Write;
@@ -49,13 +50,13 @@ impl Machine<'_> {
         Ok(())
     }
 
-    /// In words, each `NOT NULL` and `CHECK` that one of `rows` breaks. A check that may have held only when it was made is left out.
+    /// In words, each `NOT NULL` and `CHECK`, of the table or a domain, that one of `rows` breaks. A check that may have held only when it was made is left out.
     pub(super) fn breaches(&mut self, table: &Table, rows: &[(Bytes, Row)]) -> Result<Vec<String>> {
         let required = table.visible_columns().filter(|(_, column)| column.not_null);
         let not_null = required.map(|(_, column)| format!("{} IS NOT NULL", quoted(&column.name)));
         let checks = table.checks.iter().filter(|check| !check.is_not_valid).map(|check| check.source.clone());
         let mut breaches = Vec::new();
-        for predicate in not_null.chain(checks) {
+        for predicate in not_null.chain(checks).chain(proved_conditions(table, &mut Catalog::new(self.access))?) {
             let compiled = compile_rule(table, &RowRule::new(table, &predicate), self.access)?;
             let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
             let mut machine = Machine::new(&plan, self.context, self.access, &memory);

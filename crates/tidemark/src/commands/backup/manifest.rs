@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use ring::digest;
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Row;
-use tidemark_sql::{DUMP_EDITION, TableParts, literal, qualified_name};
+use tidemark_sql::{DUMP_EDITION, DumpedTypes, TableParts, literal, qualified_name};
 
 use super::a4fe59d;
 use super::last_writes::Gap;
@@ -168,6 +168,9 @@ pub struct Definition {
     /// For a foreign key: each pair of different owners, the parent's and the child's, between whose rows there may be a reference.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub crossings: Vec<(String, String)>,
+    /// For an enum, as in `tidemark.schema_state`. Earlier releases do not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ranks: Vec<i64>,
 }
 
 impl Manifest {
@@ -197,7 +200,7 @@ impl Manifest {
                 ("column", Some(table)) => table.columns.push(text),
                 ("key", Some(table)) => table.key.extend(table.columns.iter().position(|column| *column == text)),
                 ("home", Some(table)) => table.home = Some(text),
-                _ => schema.push(Definition { kind, name, statement: text, crossings: Vec::new() }),
+                _ => schema.push(Definition { kind, name, statement: text, crossings: Vec::new(), ranks: Vec::new() }),
             }
         }
         let (owners, blocks, lacking, incomplete, counters, flaws, guesses, request_ids) = Default::default();
@@ -233,6 +236,11 @@ impl Manifest {
             [table.identity, table.shape] =
                 [&identities, &shapes].map(|all| all.get(&*table.qualified_name()).map(|&it| it.to_owned()));
             table.version_base = bases.get(&*table.qualified_name()).context("a table has no versions")?.parse()?;
+        }
+        let ranks = BTreeMap::from_iter(state.records("ranks"));
+        for definition in self.schema.iter_mut().filter(|it| it.kind == "type") {
+            let listed = ranks.get(&*definition.name).into_iter().flat_map(|it| it.split_whitespace());
+            definition.ranks = listed.map(str::parse).collect::<Result<_, _>>()?;
         }
         let mut keys = BTreeMap::from_iter(self.schema.iter_mut().map(|it| (it.statement.as_str(), &mut it.crossings)));
         for (statement, owners) in state.records("crossing") {
@@ -360,10 +368,16 @@ impl Manifest {
 
     /// A table's definition, in the form that a restore needs.
     pub fn parts_of(&self, table: &Table) -> anyhow::Result<TableParts> {
-        let definition =
-            self.definitions("table").find(|one| one.name == table.name).context("it has no definition")?;
-        let types = tidemark_sql::DumpedTypes::of(self.definitions("type").map(|it| it.statement.as_str()));
-        Ok(TableParts::of(&definition.statement, &types, table.version_base.saturating_add(VERSION_STEP + self.age))?)
+        let version_base = table.version_base.saturating_add(VERSION_STEP + self.age);
+        Ok(TableParts::of(self.statement_of(table)?, &self.types(), version_base)?)
+    }
+
+    pub fn statement_of(&self, table: &Table) -> anyhow::Result<&str> {
+        Ok(&self.definitions("table").find(|one| one.name == table.name).context("it has no definition")?.statement)
+    }
+
+    pub fn types(&self) -> DumpedTypes {
+        DumpedTypes::of(self.definitions("type").map(|it| (it.statement.as_str(), &it.ranks[..])))
     }
 
     pub fn summary(&self) -> String {

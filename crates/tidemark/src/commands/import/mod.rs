@@ -90,10 +90,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let path = progress.clone().unwrap_or_else(|| dump.with_added_extension("progress"));
     let begin_again = format!("To begin again, drop what has been imported, and remove {}.", path.display());
     let purpose = format!("import {} {}", import.home, digest_of(joined(&import.before_rows).as_bytes()));
-    let progress = Arc::new(Progress::open(&path, &purpose, &folder).map_err(|error| match error.is::<CannotResume>() {
-        true => anyhow!("an earlier run had another schema or other options.\n{begin_again}"),
-        false => anyhow!("{error:#}; see --progress"),
-    })?);
+    let progress =
+        Arc::new(Progress::open(&path, &purpose, &folder).map_err(|error| match error.is::<CannotResume>() {
+            true => anyhow!("an earlier run had another schema or other options.\n{begin_again}"),
+            false => anyhow!("{error:#}; see --progress"),
+        })?);
     // Once the schema may have been made, a second try would only find that its tables exist.
     let rehearsal = progress.request_id("rehearsal");
     if !progress.is_done(&rehearsal) {

@@ -1,7 +1,9 @@
 //! Asks a site which table goes by a name now. The progress file holds only for the table that it was written for.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, bail};
-use tidemark_harness::{Topology, Writer};
+use tidemark_harness::{Row, Topology, Writer};
 use tidemark_sql::setting::RESTORING;
 use tidemark_sql::{literal, quoted};
 use tidemark_value::Type;
@@ -22,6 +24,27 @@ pub struct Destination {
     id_sequence: Option<String>,
     /// Whether a foreign key may make a row need an earlier one.
     pub refers_to_itself: bool,
+}
+
+/// By OID: the one that each is over, and whether it is `NOT NULL`.
+struct Domains(BTreeMap<String, (String, bool)>);
+
+impl Domains {
+    async fn ask(site: &mut Writer) -> anyhow::Result<Self> {
+        let query = "SELECT oid, typbasetype, typnotnull FROM pg_type WHERE typtype = 'd'";
+        let rows = site.read(query).await.context("cannot look up the domains")?.rows;
+        let entry = |row: &Row| Some((row[0].clone()?, (row[1].clone()?, row[2].as_deref() == Some("t"))));
+        Ok(Self(rows.iter().filter_map(entry).collect()))
+    }
+
+    /// The built-in type of the values of `oid`, if they have one, and whether a domain refuses NULL.
+    fn base<'a>(&'a self, mut oid: &'a str) -> (Option<Type>, bool) {
+        let mut refuses_null = false;
+        while let Some((base, not_null)) = self.0.get(oid) {
+            (oid, refuses_null) = (base, refuses_null || *not_null);
+        }
+        (oid.parse().ok().and_then(Type::from_oid), refuses_null)
+    }
 }
 
 impl Destination {
@@ -61,13 +84,14 @@ impl Destination {
             literal(table)
         );
         let rows = site.read(&query).await.with_context(|| format!("cannot look up the columns of {table}"))?.rows;
+        let domains = Domains::ask(site).await?;
         let mut all = Vec::from_iter(rows.iter().map(|row| {
-            let of = row[1].as_ref().and_then(|oid| Type::from_oid(oid.parse().ok()?));
+            let (of, refuses_null) = domains.base(row[1].as_deref().unwrap_or_default());
             let has_fractions = matches!(of, Some(Type::Numeric | Type::Real | Type::Float8));
             Column {
                 name: row[0].clone().unwrap_or_default(),
                 has_fractions,
-                may_be_null: row[2].as_deref() == Some("f"),
+                may_be_null: row[2].as_deref() == Some("f") && !refuses_null,
             }
         }));
         let owner = match all.iter().find(|column| Some(quoted(&column.name)) == self.owner_column) {
@@ -103,7 +127,7 @@ impl Destination {
         );
         let key = site.read(&query).await.with_context(|| format!("cannot look up the key of {table}"))?.rows.concat();
         let [Some(name), Some(oid)] = &key[..] else { return Ok(None) };
-        let of = Type::from_oid(oid.parse()?).context("the key has an unknown type")?;
+        let (of, _) = Domains::ask(site).await?.base(oid);
         let (table, name, sequence) = (table.to_owned(), name.clone(), self.id_sequence.clone());
         Ok((quoted(&name) != owner_column).then_some(IdColumn { table, name, of, owner_column, sequence }))
     }

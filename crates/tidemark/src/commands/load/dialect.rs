@@ -124,7 +124,11 @@ impl Dialect {
             None if text.split(|byte| b"\t\r\n".contains(byte)).any(|field| field == b"\\N") => {
                 // A spreadsheet that has opened such a file saves it with line ends and quotes of its own.
                 let may_be_saved = text.contains(&b'\r') || text.windows(2).any(|pair| pair == b"\"\"");
-                (Format::Text, if may_be_saved { Basis::Guess } else { Basis::Nulls })
+                // Other programs write `\N` too, and escape nothing.
+                (
+                    Format::Text,
+                    if may_be_saved || is_named("tsv") || is_named("tab") { Basis::Guess } else { Basis::Nulls },
+                )
             }
             None if target.columns.len() > 1 && !text.contains(&b'\t') => (Format::Csv, Basis::Certain),
             None if is_named("tsv") || is_named("tab") || text.contains(&b'\r') => (Format::Tsv, Basis::Guess),

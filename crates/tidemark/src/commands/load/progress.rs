@@ -123,7 +123,9 @@ impl Progress {
             Err(failure) if [ALREADY_COMMITTED, REQUEST_ID_TAKEN].contains(&failure.code()) => Ok(()),
             Err(failure) => Err(failure).context("cannot ask what an earlier run has loaded"),
             Ok(()) if since.is_some() => {
-                bail!(CannotResume("the cluster has lost part of what an earlier run loaded; nothing more was sent.".into()))
+                bail!(CannotResume(
+                    "the cluster has lost part of what an earlier run loaded; nothing more was sent.".into()
+                ))
             }
             Ok(()) => bail!(CannotResume(format!(
                 "the cluster does not know of all that an earlier run loaded, so nothing more was sent. If that run is over a day \
@@ -155,7 +157,13 @@ impl Progress {
                 write!(file, "\n{purpose}")?;
                 file.sync_all()?;
             }
-            anyhow::Ok(Self { path: path.into(), file: locked, first_line, cluster: String::new(), known: known.into() })
+            anyhow::Ok(Self {
+                path: path.into(),
+                file: locked,
+                first_line,
+                cluster: String::new(),
+                known: known.into(),
+            })
         };
         open().with_context(|| format!("cannot note the progress in {}", path.display()))
     }

@@ -253,13 +253,18 @@ impl Backup {
             }
         }
         let misfit = |table: &&Table| {
-            Some(format!("  {}, in {}: {}", table.name, table.file, self.misfit(table, &present.tables)?))
+            Some(format!(
+                "  {}, in {}: {}",
+                table.name,
+                table.file,
+                self.misfit(table, &present.tables).or_else(|| self.relabelled(table, &present))?
+            ))
         };
         let misfits = Vec::from_iter(waiting.iter().filter_map(misfit));
         ensure!(
             misfits.is_empty(),
             "nothing is loaded, since these tables may have changed after the backup:\n{}\nAfter `SET {USE_UNACCEPTED_ROWS} = on`, \
-             give them their earlier names and columns, or else COPY their rows at the heir, and give {GIVE_UP} and no --backup",
+             give them their earlier names, columns and labels, or else COPY their rows at the heir, and give {GIVE_UP} and no --backup",
             misfits.join("\n")
         );
         for table in &waiting {
@@ -351,6 +356,24 @@ impl Backup {
         let are_internal = (alike..saved.columns.len()).all(|place| saved.key.contains(&place));
         let fits = are_internal && now.columns.ends_with(&saved.columns[alike..]);
         (!fits).then(|| format!("its columns were {}", saved.columns.join(", ")))
+    }
+
+    /// Why its labels might not name the same values in the `present` schema. The types of another table have their own ranks.
+    fn relabelled(&self, saved: &Table, present: &Manifest) -> Option<String> {
+        let now = present.tables.iter().find(|it| is_same(saved, it))?;
+        let has_ranks = [&self.manifest, present].iter().all(|it| it.schema.iter().any(|it| !it.ranks.is_empty()));
+        let find = || {
+            let later = (&present.types(), present.statement_of(now)?);
+            anyhow::Ok(self.manifest.types().relabelled_column(self.manifest.statement_of(saved)?, later)?)
+        };
+        match find().transpose()? {
+            Ok(column) if has_ranks => Some(format!("a label of its column {column} has been renamed")),
+            Ok(_) if self.trusts_names => None,
+            Ok(column) => Some(format!(
+                "the labels of its column {column} have changed. If none has been renamed, add --other-cluster"
+            )),
+            Err(error) => Some(format!("{error:#}")),
+        }
     }
 
     fn load_table(

@@ -177,11 +177,15 @@ async fn sort_out(folder: &Folder, heirs: Heirs, timeout: Duration) -> anyhow::R
     let watched = heirs.keys().filter(|name| placement.site_named(name).is_some_and(is_needed));
     let roster = folder.roster()?;
     // The folder may have missed a change of the addresses, and so may the node that has told of the plan.
-    let planned =
-        Roster::new(roster.cluster.going_by(&standing.in_force), roster.secrets.clone(), roster.authority_file.clone())?;
+    let planned = Roster::new(
+        roster.cluster.going_by(&standing.in_force),
+        roster.secrets.clone(),
+        roster.authority_file.clone(),
+    )?;
     let mut listeners = Listeners::new(others);
     let silent = listeners.find_silent(watched.cloned().collect(), WATCHED_FOR, timeout).await?;
-    let mut nodes = Vec::from_iter(roster.members.into_iter().chain(planned.members).filter(|it| silent.contains(&it.site)));
+    let mut nodes =
+        Vec::from_iter(roster.members.into_iter().chain(planned.members).filter(|it| silent.contains(&it.site)));
     nodes.sort_by_key(|it| it.addresses.admin.to_string());
     nodes.dedup_by_key(|it| it.addresses.admin.to_string());
     let is_sealed = |name: &str| placement.spec().losses().any(|loss| placement.site_name(loss.site) == name);

@@ -177,7 +177,9 @@ impl Seen {
         let words = |(site, sign): (&String, &Sign)| match sign {
             Sign::Answers { advice: Some(advice), .. } => format!("{site} is running: {advice}"),
             Sign::Answers { node, advice: None } => {
-                format!("{site} is running, since {node} answers. If it is only cut off, mend the link, and it can hand over alive")
+                format!(
+                    "{site} is running, since {node} answers. If it is only cut off, mend the link, and it can hand over alive"
+                )
             }
             Sign::Unknown { node } => {
                 format!("{site} may be running or paused, since the address of {node} takes connections")

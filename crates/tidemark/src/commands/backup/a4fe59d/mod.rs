@@ -50,7 +50,13 @@ fn add_sequence_grants(manifest: &mut Manifest) {
     let statements = Vec::from_iter(statements.map(|it| it.statement.as_str()));
     let names = |kind| Vec::from_iter(manifest.definitions(kind).map(|it| it.name.as_str()));
     for (name, statement) in sequence_grants(&statements, &names("table"), &names("sequence")) {
-        manifest.schema.push(Definition { kind: "grant".to_owned(), name, statement, crossings: Vec::new() });
+        manifest.schema.push(Definition {
+            kind: "grant".to_owned(),
+            name,
+            statement,
+            crossings: Vec::new(),
+            ranks: Vec::new(),
+        });
     }
 }
 

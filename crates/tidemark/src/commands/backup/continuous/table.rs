@@ -29,11 +29,10 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
                 "{old} has rows of {owner}, which is no site or group here"
             );
         }
-        let definition =
-            manifest.definitions("table").find(|it| it.name == table.name).context("it has no definition")?;
-        let parts = TableParts::of_copy(&definition.statement, &new)?;
-        table.name.clone_from(&new);
         let mut cluster = Cluster::new(endpoints, topology, Progress::open(&scratch.join("progress"), &new, folder)?)?;
+        let types = (&manifest.types(), &cluster.schema()?.types());
+        let parts = TableParts::of_copy(manifest.statement_of(&table)?, types, &new)?;
+        table.name.clone_from(&new);
         cluster
             .define(&format!("{}; {}", parts.create, table.closing_statement(true)))?
             .with_context(|| format!("cannot make {new}"))?;

@@ -139,12 +139,15 @@ fn a_line_with_other_fields_than_the_rest_stops_the_load() {
 fn tabs_are_read_as_copy_or_a_spreadsheet_wrote_them_and_not_on_a_guess() {
     let (copied, saved) = ("A\t1\t\\N\nA\t2\t\"a\\tb\"\n", "A\t1\tC:\\data\r\nA\t2\t\"a\tb\"\r\n");
     for name in ["f.txt", "f.tsv"] {
-        check(name, copied, Ok(copied));
         check(name, "A\t1\t\\N\r\nA\t2\t\"rice, white\"\r\n", Err("line 2: the quotes or backslashes"));
         check(name, "A\t1\t\\N\nA\t2\t\"12\"\" wide\"\n", Err("line 2: the quotes or backslashes"));
         check(name, saved, Ok("A,1,C:\\data\nA,2,\"a\tb\"\n"));
         check(name, "A\t1\tC:\\new\r\n", Err("line 1: the quotes or backslashes"));
     }
+    check("f.txt", copied, Ok(copied));
+    check("f.tsv --format text", copied, Ok(copied));
+    check("f.tsv", "A\t1\t\\N\nA\t2\ttea\n", Ok("A\t1\t\\N\nA\t2\ttea\n"));
+    check("f.tsv", "A\t1\t\\N\nA\t2\tC:\\new\n", Err("line 2: the quotes or backslashes"));
     check("f.txt --format tsv", "A\t1\tC:\\new\n", Ok("A,1,C:\\new\n"));
     check("f.txt", "A\t1\t\"rice, white\"\n", Err("--format tsv"));
     check("f.txt", "A\t1\tC:\\\nA\t2\ttea\n", Err("--format tsv"));
