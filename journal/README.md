@@ -185,4 +185,5 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Two limits that have no fix](what-no-design-survives.md)
 - [Backups, and replacing a machine](backups.md), and [restored rows that must be accepted](accepting-restored-rows.md)
 - [Going back to any second](continuous-backups.md)
+- [A proof before a port is given up](proof-before-giving-up.md)
 - [Saved writes are given up only on request](saved-writes-are-given-up-only-on-request.md), and who may save

@@ -1,4 +1,4 @@
-# `retire --lost` gave up a running port while the other sites had no leader (partly fixed)
+# `retire --lost` gave up a running port while the other sites had no leader
 
 **How it showed.** `pipelines` retires live ports beside faults, and always adds `--lost`. In one run the only other site was killed as a whole at about the moment that B's retirement began.
 B was retired as lost although it had been running, and a row that had no copy was gone. The heir called B's rows incomplete, and refused writes to them.
@@ -6,11 +6,10 @@ B was retired as lost although it had been running, and a row that had no copy w
 **Cause.** `find_silent` asks the other sites' leaders whom they hear, for 3 s. With no leader among them, nobody heard the port, and that counted as its silence.
 
 **Fix.** The watch begins again whenever no other site has a leader. After 15 s without one, the command refuses, and has changed nothing.
-A port that runs but reaches no other site [is still given up](../../README.md#known-issues) on the operator's word.
 
 **Test.** `tests/defects/placement/running_port_is_given_up_while_others_restart.py`. It lost the row in two runs of two before the fix.
 
-## What is still open
+## What that fix missed
 
 An independent test of that fix lost the row again in four ways. The command warns that the port is running, and goes on.
 
@@ -22,4 +21,4 @@ An independent test of that fix lost the row again in four ways. The command war
 | A handshake takes 4 s after a restart. | 1 of 1 |
 
 **Our mistake was to ask whether anyone leads, and not whether those who could hear the port were listening.** No rule about listeners covers the last two. The sound fix is to refuse while the port's own nodes answer the command.
-That changes how a running port that is cut off is given up, which many scripts do, so it was not made after the last full test. Also, `--timeout` does not bound this watch: one of 10 s took 33.
+Also, `--timeout` did not bound this watch: one of 10 s took 33. [Both are fixed](running_port_is_given_up_while_its_hearer_restarts.md).

@@ -37,7 +37,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     book(1)
     await_booking("A", 1)
     tidemark(folder, "fault", "partition", "B", "A,C", check=True)
-    words = [BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--accept", "--dir", folder]
+    words = [BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--give-up-running", "--accept", "--dir", folder]
     retire = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     try:
         if not any("slots, rows of B: from the copy at A" in line for line in retire.stdout):
@@ -52,6 +52,8 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         await_booking("C", 2)
         tidemark(folder, "fault", "kill", "B", check=True)
         tidemark(folder, "fault", "resume", "A", check=True)
+        # The command would refuse at once if it learned that B has been heard.
+        await_true(lambda: all("B" not in status(folder, it)["nodes"][0]["placement"]["sites_heard"] for it in "AC"), "B is still heard")
         retire.send_signal(signal.SIGCONT)
         said, code = retire.stdout.read(), retire.wait()
     finally:

@@ -20,7 +20,7 @@ with Deployed(BIN, TOML) as it:
     if it.ask("A", LOCK, limit=120) != [(True,)] or not it.ask("B", "SELECT 1", limit=120):
         not_staged("A gives no lock")
     it.nodes["A-1"].send_signal(signal.SIGSTOP)
-    retired = it.run("retire", "A", "--heir", "B", "--yes", "--lost", "--accept", "--timeout", "120")
+    retired = it.run("retire", "A", "--heir", "B", "--yes", "--lost", "--give-up-running", "--accept", "--timeout", "120")
     if retired.returncode or it.ask("B", LOCK, limit=60) != [(True,)]:
         not_staged(f"the heir gives no lock: {retired.stdout[-300:]}")
     it.stop("B-1", how=signal.SIGKILL)

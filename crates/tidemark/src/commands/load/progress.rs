@@ -119,15 +119,15 @@ impl Progress {
         if since.is_some_and(|it| now().saturating_sub(it) > REQUEST_IDS_KEPT.as_secs()) {
             return Ok(());
         }
-        match site.rehearse(&format!("SELECT tidemark.request_id('{request_id}')"), &[]).await {
+        match site.read(&format!("BEGIN; SET LOCAL tidemark.request_id = '{request_id}'; SELECT 1; ROLLBACK")).await {
             Err(failure) if [ALREADY_COMMITTED, REQUEST_ID_TAKEN].contains(&failure.code()) => Ok(()),
             Err(failure) => Err(failure).context("cannot ask what an earlier run has loaded"),
-            Ok(()) if since.is_some() => {
+            Ok(_) if since.is_some() => {
                 bail!(CannotResume(
                     "the cluster has lost part of what an earlier run loaded; nothing more was sent.".into()
                 ))
             }
-            Ok(()) => bail!(CannotResume(format!(
+            Ok(_) => bail!(CannotResume(format!(
                 "the cluster does not know of all that an earlier run loaded, so nothing more was sent. If that run is over a day \
                  old, and was at this very cluster, which has not been restored since, add this line to {}:\n{}",
                 self.path.display(),
