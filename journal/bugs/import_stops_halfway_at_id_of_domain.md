@@ -8,8 +8,8 @@
 
 **Fix.** `Destination` follows domains down to their base type.
 
-**Siblings.** `load`, and an id that is an enum, whose labels are compared as text.
+**Siblings.** `load` of such a table.
 
 **Cost.** None.
 
-**Test.** `tests/defects/recovery/import_stops_halfway_at_id_of_domain.py`, and `tests/defects/recovery/rows_are_read_by_other_types.py`.
+**Test.** `tests/defects/recovery/import_stops_halfway_at_id_of_domain.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** A lost site's row is held only to the checks that all stored rows must pass: those that are valid, and give the same answer at any time.
 
-**Siblings.** A check that uses `now()`.
+**Siblings.** A check that uses `now()` rejected rows too, and kept a copy's rows from being accepted.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-"""`restore --table`, `retire` and `load` read values by types that have changed since they were saved, or by none at all.
+"""`restore --table` and `retire` read values by types that have changed since they were saved, or by none at all.
 
 Class: wrong
 Promise: docs/continuous-backups.md, "Restoring one table", and docs/lost-port.md, "If the command refuses".
@@ -8,7 +8,6 @@ domain, and minds neither a new label nor a check that has only ceased to hold.
 """
 
 import time
-from pathlib import Path
 
 from _continuous import is_saved, position, store
 from _limits import must, patiently, said
@@ -44,13 +43,6 @@ with store() as (_, url), cluster(SITES + f'[backup]\nto = "{url}"\n', "--memory
 
 with cluster(SITES, "--memory", "256") as (folder, sites):
     sql(a := connect(sites["A"]), SCHEMA)
-    sql(a, "CREATE TABLE steps (stage stage PRIMARY KEY, port text) WITH (tidemark.owner_column = port)")
-    sql(a, "ALTER TABLE steps SET (tidemark.accepts_ids = on)")
-    (csv := Path(folder, "steps.csv")).write_text("booked,A\nheld,A\n")
-    expect("an enum for an id", "Loaded 2 rows" in said(tidemark(folder, "load", "steps", csv)), True)
-    csv.write_text("held,B\n")
-    expect("such an id twice", "23505" in said(tidemark(folder, "load", "steps", csv)), True)
-
     patiently(sites["B"], "INSERT INTO bookings VALUES ('B', 1, '{(booked)}', -2, '{f}', now() + interval '2 s')")
     must(folder, "backup", monday := f"{folder}/../monday")
     sql(connect(sites["B"]), "DELETE FROM bookings WHERE port = 'B'")

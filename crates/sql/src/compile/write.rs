@@ -82,6 +82,8 @@ pub struct CompiledRule {
     pub columns: BTreeSet<usize>,
     /// Whether it gives the same value each time and in any session, and calls no user's function.
     pub is_steady: bool,
+    /// Whether it also reads no clock, so that a row which has passed it once always does.
+    pub is_lasting: bool,
     pub assumes: Assumptions,
 }
 
@@ -95,6 +97,7 @@ pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> R
         row,
         columns,
         is_steady,
+        is_lasting: is_steady && !compiler.unit.reads_clock,
         assumes: compiler.unit.assumes,
         frame_slots: compiler.unit.frame_slots,
     })

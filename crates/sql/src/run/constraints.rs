@@ -57,7 +57,7 @@ impl Machine<'_> {
                 if self.brings_back_lost_row(write)?
                     && (uses_zone
                         || *is_not_valid
-                        || !compile_rule(table, &RowRule::new(table, source), self.access)?.is_steady)
+                        || !compile_rule(table, &RowRule::new(table, source), self.access)?.is_lasting)
                 {
                     continue;
                 }

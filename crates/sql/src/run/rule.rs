@@ -60,7 +60,7 @@ impl Machine<'_> {
             let compiled = compile_rule(table, &RowRule::new(table, &predicate), self.access)?;
             let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
             let mut machine = Machine::new(&plan, self.context, self.access, &memory);
-            for (key, stored) in rows.iter().filter(|_| compiled.is_steady) {
+            for (key, stored) in rows.iter().filter(|_| compiled.is_lasting) {
                 if !machine.obeys(&compiled, table, key, stored)? {
                     let row = table.describe_values(&table.key, &machine.slots[compiled.row..]);
                     breaches.push(format!("{}: {row} breaks {predicate}", table.name));

@@ -127,7 +127,7 @@ impl Destination {
         );
         let key = site.read(&query).await.with_context(|| format!("cannot look up the key of {table}"))?.rows.concat();
         let [Some(name), Some(oid)] = &key[..] else { return Ok(None) };
-        let (of, _) = Domains::ask(site).await?.base(oid);
+        let of = Domains::ask(site).await?.base(oid).0.context("the key has an unknown type")?;
         let (table, name, sequence) = (table.to_owned(), name.clone(), self.id_sequence.clone());
         Ok((quoted(&name) != owner_column).then_some(IdColumn { table, name, of, owner_column, sequence }))
     }

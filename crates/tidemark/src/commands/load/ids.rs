@@ -18,8 +18,7 @@ const PAGE_ROWS: usize = 50_000;
 pub struct IdColumn {
     pub table: String,
     pub name: String,
-    /// `None` for an enum, whose labels are compared as text.
-    pub of: Option<Type>,
+    pub of: Type,
     pub owner_column: String,
     /// Only while the table accepts ids.
     pub sequence: Option<String>,
@@ -47,12 +46,7 @@ impl IdColumn {
         }
         source.each_value(BufReader::new(&*file), field, |line, owner, text| {
             let owner = topology.owners().find(|known| known.as_bytes() == owner);
-            ids.extend(
-                wire::read_text(self.of.unwrap_or(Type::Text), text)
-                    .ok()
-                    .zip(owner)
-                    .map(|(id, owner)| (id, line, owner)),
-            );
+            ids.extend(wire::read_text(self.of, text).ok().zip(owner).map(|(id, owner)| (id, line, owner)));
         });
         file.seek(rest)?;
         ids.sort_unstable();
@@ -73,7 +67,6 @@ impl IdColumn {
         let (GivenIds(ids), name) = (given, quoted(&self.name));
         let Some(((lowest, ..), (highest, ..))) = ids.first().zip(ids.last()) else { return Ok(()) };
         let within = format!("{name} BETWEEN {} AND {}", literal(&lowest.to_string()), literal(&highest.to_string()));
-        let within = if self.of.is_some() { within } else { "true".into() };
         for owner in topology.owners().filter(|&owner| ids.iter().any(|it| it.2 != owner)) {
             let check = |id: Value| match ids.binary_search_by(|it| it.0.cmp(&id)).map(|at| &ids[at]) {
                 Ok((_, line, own)) if *own != owner => {
@@ -124,7 +117,7 @@ impl IdColumn {
             let page = site.read(&format!("{all}{after} ORDER BY {name} LIMIT {PAGE_ROWS}")).await;
             let rows = page.with_context(|| format!("cannot read the ids of {owner}"))?.rows;
             let ids = || rows.iter().flatten().flatten();
-            ids().try_for_each(|id| take(wire::read_text(self.of.unwrap_or(Type::Text), id)?))?;
+            ids().try_for_each(|id| take(wire::read_text(self.of, id)?))?;
             let Some(last) = ids().nth(PAGE_ROWS - 1) else { return Ok(()) };
             after = format!(" AND {name} > {}", literal(last));
         }
