@@ -4,15 +4,20 @@
 
 use std::fs::File;
 use std::io::{BufReader, Seek, SeekFrom};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tidemark_harness::{Endpoints, Topology, Writer};
+use tidemark_sql::setting::SCOPE;
 use tidemark_sql::{literal, quoted};
 use tidemark_value::{Type, Value, wire};
 
+use super::digest_of;
 use super::source::Source;
+use crate::output::note;
 
 const PAGE_ROWS: usize = 50_000;
+const TURN_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The primary key of such a table. All but its own `name` are as SQL.
 pub struct IdColumn {
@@ -55,6 +60,26 @@ impl IdColumn {
             bail!("line {line}: 23505: line {first} has the {} {id} too; nothing was sent", self.name);
         }
         Ok(GivenIds(ids))
+    }
+
+    /// Waits until no other load gives ids to this table, and keeps any out for as long as the result is kept.
+    pub async fn take_turn(
+        &self,
+        given: &GivenIds<'_>,
+        endpoints: &Endpoints,
+        topology: &Topology,
+    ) -> anyhow::Result<Option<Writer>> {
+        let Some(site) = topology.admin_sites.first().filter(|_| !given.0.is_empty()) else { return Ok(None) };
+        let key = i64::from_str_radix(&digest_of(format!("load {}", self.table).as_bytes())[..15], 16)?;
+        let query = format!("SET LOCAL {SCOPE} = 'own'; SELECT pg_try_advisory_lock({key})");
+        let (mut holder, mut has_waited) = (Writer::new(endpoints.direct(site)?, 0), false);
+        while holder.read(&query).await.context("cannot keep other loads out")?.value() != Some("t") {
+            if !std::mem::replace(&mut has_waited, true) {
+                note!("Waiting for another load that gives ids to {}.", self.table);
+            }
+            tokio::time::sleep(TURN_POLL_INTERVAL).await;
+        }
+        Ok(Some(holder))
     }
 
     /// Fails if another owner has one of the ids. A row's own site refuses a repeat.

@@ -152,6 +152,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let source = Source::open(path, &file, arguments.options, target).with_context(|| path.display().to_string())?;
     let ids = id_column.as_ref().map(|column| column.read(&source, &mut file, &topology)).transpose();
     let ids = id_column.zip(ids.with_context(|| path.display().to_string())?);
+    let turn = ids.as_ref().map(|(column, ids)| runtime.block_on(column.take_turn(ids, &endpoints, &topology)));
+    let _turn = turn.transpose()?;
     let require_unused =
         || ids.iter().try_for_each(|(column, ids)| runtime.block_on(column.require_unused(ids, &endpoints, &topology)));
     // The sequence goes first, so that no INSERT takes one of the ids after they have been looked for.
@@ -175,7 +177,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         allows_deletions: false,
     };
     let loaded = send_file(job, &endpoints, &topology, &progress);
-    // Another load may have given the same ids meanwhile.
+    // A client may have given the same ids meanwhile, or another load if the lock was lost with its connection.
     let Loaded { rows, .. } = loaded.and_then(|loaded| require_unused().map(|()| loaded)).map_err(|error| {
         let advice = match error.is::<CannotResume>() {
             true => format!(
