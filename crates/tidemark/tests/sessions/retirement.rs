@@ -251,7 +251,7 @@ fn a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes() {
     cluster.await_notes("C", "B", &[1]);
     far.signal(Signal::STOP);
     eventually(|| cluster.report("retire C --heir A"), |shown| shown.contains("LOST"));
-    cluster.run("retire C --heir A --yes --lost --accept --timeout 120");
+    cluster.run("retire C --heir A --yes --lost --give-up-running --accept --timeout 120");
     far.signal(Signal::CONT);
     let status = eventually(|| far.0.try_wait().unwrap(), Option::is_some);
     assert_eq!(status.unwrap().code(), Some(tidemark_server::EXIT_RETIRED), "{status:?}");

@@ -185,15 +185,16 @@ async fn sort_out(folder: &Folder, heirs: Heirs, timeout: Duration) -> anyhow::R
     let mut listeners = Listeners::new(others);
     let silent = listeners.find_silent(watched.cloned().collect(), WATCHED_FOR, timeout).await?;
     let mut nodes =
-        Vec::from_iter(roster.members.into_iter().chain(planned.members).filter(|it| silent.contains(&it.site)));
+        Vec::from_iter(roster.members.iter().chain(&planned.members).filter(|it| silent.contains(&it.site)).cloned());
     nodes.sort_by_key(|it| it.addresses.admin.to_string());
     nodes.dedup_by_key(|it| it.addresses.admin.to_string());
     let is_sealed = |name: &str| placement.spec().losses().any(|loss| placement.site_name(loss.site) == name);
-    let (lost, live) = heirs.clone().into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site));
+    let (lost, live): (Heirs, Heirs) = heirs.clone().into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site));
     let [of_all, of_lost] = [&heirs, &lost].map(|it| appointing::appointment(&roster.cluster, it).is_some());
     let is_over = heirs.keys().all(|site| placement.site_named(site).is_none());
     ensure!(of_all == of_lost || is_over, job::ONLY_ADMIN_SITE);
-    Ok((lost, live, listeners.keep_watch(folder, nodes)?))
+    let hand_over = roster.members.into_iter().filter(|it| live.contains_key(&it.site)).collect();
+    Ok((lost, live, listeners.keep_watch(folder, nodes, hand_over)?))
 }
 
 fn list<'a>(names: impl Iterator<Item = &'a String>) -> String {

@@ -98,8 +98,9 @@ impl Listeners {
         leaders.into_iter().flat_map(|(_, status)| status.core.placement.sites_heard).collect()
     }
 
-    /// `nodes` are those of the sites that have been found silent.
-    pub fn keep_watch(mut self, folder: &Folder, nodes: Vec<Member>) -> anyhow::Result<Watch> {
+    /// `nodes` are those of the sites that have been found silent. The sites that `hand_over` listen too from now on.
+    pub fn keep_watch(mut self, folder: &Folder, nodes: Vec<Member>, hand_over: Vec<Member>) -> anyhow::Result<Watch> {
+        self.others.members.extend(hand_over);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ((seen, receiver), folder) = (watch::channel(Seen::default()), folder.clone());
         let rounds = async move {
@@ -197,7 +198,7 @@ async fn knock(member: Member, folder: Folder, seen: watch::Sender<Seen>) {
     }
     let (site, node) = (member.site.clone(), member.name.clone());
     // On this machine, another program may have taken the port.
-    if !folder.nodes().exists() || Processes::find(&folder).condition(&member) != Condition::Stopped {
+    if !folder.nodes().join(&node).exists() || Processes::find(&folder).condition(&member) != Condition::Stopped {
         seen.send_modify(|it| _ = it.signs.entry(site.clone()).or_insert(Sign::Unknown { node: node.clone() }));
     }
     if let Some(status) = member.admin.status().await.ok().filter(|it| it.core.node == node) {
