@@ -194,7 +194,7 @@ async fn sort_out(folder: &Folder, heirs: Heirs, timeout: Duration) -> anyhow::R
     let is_over = heirs.keys().all(|site| placement.site_named(site).is_none());
     ensure!(of_all == of_lost || is_over, job::ONLY_ADMIN_SITE);
     let hand_over = roster.members.into_iter().filter(|it| live.contains_key(&it.site)).collect();
-    Ok((lost, live, listeners.keep_watch(folder, nodes, hand_over)?))
+    Ok((lost, live, listeners.keep_watch(nodes, hand_over)?))
 }
 
 fn list<'a>(names: impl Iterator<Item = &'a String>) -> String {

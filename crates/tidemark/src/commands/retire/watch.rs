@@ -12,7 +12,6 @@ use tokio::sync::watch;
 
 use super::{POLL_INTERVAL, list};
 use crate::commands::apply::standing::leaders;
-use crate::local::{Condition, Folder, Processes};
 use crate::survey::{Member, Roster};
 
 pub const CONSENT: &str = "--give-up-running";
@@ -99,14 +98,14 @@ impl Listeners {
     }
 
     /// `nodes` are those of the sites that have been found silent. The sites that `hand_over` listen too from now on.
-    pub fn keep_watch(mut self, folder: &Folder, nodes: Vec<Member>, hand_over: Vec<Member>) -> anyhow::Result<Watch> {
+    pub fn keep_watch(mut self, nodes: Vec<Member>, hand_over: Vec<Member>) -> anyhow::Result<Watch> {
         self.others.members.extend(hand_over);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let ((seen, receiver), folder) = (watch::channel(Seen::default()), folder.clone());
+        let (seen, receiver) = watch::channel(Seen::default());
         let rounds = async move {
             while !seen.is_closed() && !nodes.is_empty() {
                 let began = Instant::now();
-                let knocks = nodes.iter().map(|it| tokio::spawn(knock(it.clone(), folder.clone(), seen.clone())));
+                let knocks = nodes.iter().map(|it| tokio::spawn(knock(it.clone(), seen.clone())));
                 // A machine that is gone never answers, so only the first round waits for all. Late answers are still noted.
                 let patience = if seen.borrow().as_of.is_none() { 2 * CONNECT_TIMEOUT } else { KNOCKS_AWAITED_FOR };
                 for knock in Vec::from_iter(knocks) {
@@ -191,16 +190,13 @@ impl Seen {
 }
 
 /// Notes nothing unless its address takes a connection. A machine that is gone cannot be told from one that is out of reach.
-async fn knock(member: Member, folder: Folder, seen: watch::Sender<Seen>) {
+async fn knock(member: Member, seen: watch::Sender<Seen>) {
     let connecting = TcpStream::connect(member.addresses.admin.to_string());
     if !matches!(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await, Ok(Ok(_))) {
         return;
     }
     let (site, node) = (member.site.clone(), member.name.clone());
-    // On this machine, another program may have taken the port.
-    if !folder.nodes().join(&node).exists() || Processes::find(&folder).condition(&member) != Condition::Stopped {
-        seen.send_modify(|it| _ = it.signs.entry(site.clone()).or_insert(Sign::Unknown { node: node.clone() }));
-    }
+    seen.send_modify(|it| _ = it.signs.entry(site.clone()).or_insert(Sign::Unknown { node: node.clone() }));
     if let Some(status) = member.admin.status().await.ok().filter(|it| it.core.node == node) {
         seen.send_modify(|it| _ = it.signs.insert(site, Sign::Answers { node, advice: status.core.advice }));
     }
