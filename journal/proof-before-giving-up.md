@@ -16,4 +16,4 @@ Just before the removal, and before an heir is made the admin site, it now needs
 **What stays the operator's word.** A connection that is refused, or gets no reply in 2 s, counts as gone, or no burnt port could be retired. So a port that neither the operator nor any site reaches is given up
 while it runs. Nor does a command that is itself suspended see what happens meanwhile.
 
-**We expected many tests to need the new flag.** Of the 202 scripts that retire a port, two did, and one of the Rust tests. The others kill it first.
+**We expected many tests to need the new flag.** Of the 202 scripts that retire a port, three did, and one of the Rust tests. The others kill it first.

@@ -28,7 +28,8 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(connect(sites["B"]), "note", "INSERT INTO notes VALUES ('B', -1)")
     if pay(sites["B"], "saved") != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
         failed("the payment or the backup failed")
-    run(connect(sites["A"]), "check", "ALTER TABLE notes ADD CHECK (n >= 0) NOT VALID")
+    run(connect(sites["B"]), "mend", "UPDATE notes SET n = 1 WHERE port = 'B'")
+    run(connect(sites["A"]), "check", "SET LOCAL tidemark.scope = 'all'; ALTER TABLE notes ADD CHECK (n >= 0)")
     tidemark(folder, "fault", "kill", "B", check=True)
     retire = ["retire", "B", "--heir", "A", "--yes", "--timeout", "120"]
     if "but not these" not in (said := tidemark(folder, *retire, "--backup", f"{folder}-saved").stderr):

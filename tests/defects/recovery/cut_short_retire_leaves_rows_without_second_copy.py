@@ -7,7 +7,7 @@ then sent the inherited rows, whether or not the command still runs."
 Cause: `Retirement::under_way` (crates/base/src/retirement.rs) goes on to the acceptance by itself only if the plan has the
 copies that the heir inherits. `Job::look` (crates/tidemark/src/commands/retire/job.rs) plans for those only if the heir is the
 standby. Whole rows are open to writers before that, and `status` says nothing.
-Right outcome: the standby is filled by itself, or `status` says that the retirement is unfinished.
+Right outcome: the standby is filled by itself, and `status` says that the retirement is unfinished.
 The control lets the command end.
 """
 
@@ -56,6 +56,6 @@ control, (is_sold, rows, shown) = ThreadPoolExecutor().map(after_heirs_loss, [Fa
 if control[:2] != (True, [(1,), (2,)]):
     not_staged(f"with a whole run: {control}")
 verdict(
-    is_sold and rows != control[1] and "retire" not in shown,
+    is_sold and (rows != control[1] or "retire" not in shown),
     f"the heir sold: {is_sold}; after its loss its standby has {rows}; status had said {shown!r}",
 )

@@ -107,11 +107,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
             }
         }
     }
-    for stored in catalog.stored_types()? {
-        if let TypeKind::Enum(labels) = &stored.kind {
-            add("ranks", &stored.name, String::from_iter(labels.iter().map(|(rank, _)| format!("{rank} "))));
-        }
-    }
+    add_ranks(&mut catalog, &mut add)?;
     for sequence in catalog.sequences()? {
         add("counter", &written_name(&sequence.name), counter(&sequence, access)?);
     }
@@ -123,6 +119,15 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
 fn untraced_until(tables: &[Arc<Table>], access: &dyn Access) -> u64 {
     let is_younger = |table: &Arc<Table>| table.history_start.is_some_and(|it| it.serial == table.oid_serial());
     access.upgraded_at().filter(|_| !tables.iter().all(is_younger)).map_or(0, |tick| tick.0)
+}
+
+fn add_ranks(catalog: &mut Catalog, mut add: impl FnMut(&str, &str, String)) -> Result {
+    for stored in catalog.stored_types()? {
+        if let TypeKind::Enum(labels) = &stored.kind {
+            add("ranks", &stored.name, String::from_iter(labels.iter().map(|(rank, _)| format!("{rank} "))));
+        }
+    }
+    Ok(())
 }
 
 fn add_copies(table: &str, rows: Fragment, access: &dyn Access, mut add: impl FnMut(&str, &str, String)) {

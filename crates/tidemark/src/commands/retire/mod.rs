@@ -189,7 +189,8 @@ async fn sort_out(folder: &Folder, heirs: Heirs, timeout: Duration) -> anyhow::R
     nodes.sort_by_key(|it| it.addresses.admin.to_string());
     nodes.dedup_by_key(|it| it.addresses.admin.to_string());
     let is_sealed = |name: &str| placement.spec().losses().any(|loss| placement.site_name(loss.site) == name);
-    let (lost, live): (Heirs, Heirs) = heirs.clone().into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site));
+    let (lost, live): (Heirs, Heirs) =
+        heirs.clone().into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site));
     let [of_all, of_lost] = [&heirs, &lost].map(|it| appointing::appointment(&roster.cluster, it).is_some());
     let is_over = heirs.keys().all(|site| placement.site_named(site).is_none());
     ensure!(of_all == of_lost || is_over, job::ONLY_ADMIN_SITE);
