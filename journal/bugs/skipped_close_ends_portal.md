@@ -6,10 +6,10 @@
 
 **Cause.** The portal was removed at once, while the statement before it had yet to run.
 
-**Fix.** Before it closes a portal that is older than the innermost savepoint, the session runs the earlier calls. No other portal outlasts an error.
+**Fix.** Before it closes a portal that is older than some savepoint, the session runs the earlier calls. No other portal outlasts an error.
 
-**Siblings.** `CLOSE ALL` does the same.
+**Siblings.** `CLOSE ALL`, a Close behind a RELEASE, and a ROLLBACK TO an outer savepoint, which closes cursors too.
 
 **Cost.** Such a pipeline runs in two parts.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `skipped_rollback_ends_portal`.

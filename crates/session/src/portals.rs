@@ -233,9 +233,9 @@ impl Portals {
         self.bound
     }
 
-    /// The number of the oldest that has a name.
-    pub fn oldest_named(&self) -> Option<u64> {
-        self.by_name.named.values().map(|portal| portal.number).min()
+    /// Whether any that has a name has one of these `numbers`.
+    pub fn has_named(&self, numbers: std::ops::Range<u64>) -> bool {
+        self.by_name.named.values().any(|portal| numbers.contains(&portal.number))
     }
 
     /// Closes all but the first `count` that were ever bound.

@@ -38,6 +38,16 @@ impl Savepoints {
         self.innermost.0.map(|at| &self.all[at].0)
     }
 
+    /// The last that was made, even if it has been released since. A failure can take the block back to no later one.
+    pub fn newest(&self) -> Option<&Savepoint> {
+        self.all.last().map(|(savepoint, _)| savepoint)
+    }
+
+    /// The innermost of this name.
+    pub fn named(&self, name: &str) -> Result<&Savepoint> {
+        self.find(name).map(|at| &self.all[at].0)
+    }
+
     /// Whether the block has ever had one.
     pub fn are_used(&self) -> bool {
         !self.all.is_empty()

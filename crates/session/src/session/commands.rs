@@ -54,6 +54,8 @@ impl<H: Host> Session<H> {
             }
             Command::RollbackTo(name) => {
                 self.require_block("ROLLBACK TO SAVEPOINT")?;
+                let &Savepoint { portals, cursors, .. } = self.block.savepoints.named(name)?;
+                self.answer_before_closing(portals..u64::MAX, cursors).await?;
                 self.block.savepoints.release_above(name)?;
                 self.roll_back_to_savepoint();
                 self.block.status = BlockStatus::Explicit;
@@ -89,9 +91,7 @@ impl<H: Host> Session<H> {
                 self.cursors.close(name, self.replies.has_gaps()).map(|()| "CLOSE CURSOR")?
             }
             Command::CloseAll => {
-                if let Some(number) = self.portals.oldest_named() {
-                    self.answer_before_closing(number).await?;
-                }
+                self.answer_before_closing(0..u64::MAX, u64::MAX).await?;
                 self.cursors.close_all(self.replies.has_gaps());
                 self.portals.clear();
                 "CLOSE CURSOR ALL"

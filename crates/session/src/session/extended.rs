@@ -20,7 +20,6 @@ use crate::protocol::Frame;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::{Cursor, Fetch, Style};
 use crate::statements::{Kind, Prepared, TypesState};
-use crate::transaction::Ending;
 use crate::{Host, describe, errors};
 
 const STATEMENT: u8 = b'S';
@@ -348,7 +347,7 @@ impl<H: Host> Session<H> {
             PORTAL => {
                 let name = name.unwrap_or_default();
                 if let Ok(&mut Portal { number, .. }) = self.portals.get_mut(&name) {
-                    self.answer_before_closing(number).await?;
+                    self.answer_before_closing(number..number + 1, u64::MAX).await?;
                 }
                 self.portals.remove(&name);
             }
@@ -356,13 +355,6 @@ impl<H: Host> Session<H> {
         }
         reply::bare(&mut self.replies.output, reply::CLOSE_COMPLETE);
         Ok(())
-    }
-
-    /// Before it closes the portals from this `number` on. That is to be skipped if an earlier call fails, and a portal from before a
-    /// savepoint outlasts such a failure.
-    pub(super) async fn answer_before_closing(&mut self, number: u64) -> Result<()> {
-        let may_outlast = self.block.savepoints.innermost().is_some_and(|savepoint| number < savepoint.portals);
-        if may_outlast && self.replies.has_gaps() { self.execute_calls(Ending::StayOpen).await } else { Ok(()) }
     }
 
     /// Describes a statement under the schema that it would run on now.

@@ -1,6 +1,8 @@
 //! What a rollback means for the two things that are not rows. As in PostgreSQL, it releases the transaction's advisory locks and claims that
 //! were taken since its savepoint, and it does not take a sequence back.
 
+use std::ops::Range;
+
 use tidemark_executor::{Call, Input, Program, Statement, errors};
 use tidemark_sql::SetCounters;
 use tidemark_value::Result;
@@ -20,6 +22,16 @@ impl<H: Host> Session<H> {
             self.runner.claims.iter_mut().for_each(|claims| claims.keep_only(&transaction.claimed_rows()));
             self.runner.locks.release_undone(|| transaction.calls_in_force());
         }
+    }
+
+    /// Before it closes for good the `portals` with these numbers, and the cursors from `first_cursor` on. That is to be skipped if an
+    /// earlier call fails, and one that is older than a savepoint may outlast the failure.
+    pub(super) async fn answer_before_closing(&mut self, portals: Range<u64>, first_cursor: u64) -> Result<()> {
+        let may_outlast = self.block.savepoints.newest().filter(|_| self.replies.has_gaps()).is_some_and(|newest| {
+            self.portals.has_named(portals.start..portals.end.min(newest.portals))
+                || first_cursor < newest.cursors && !self.cursors.is_empty()
+        });
+        if may_outlast { self.execute_calls(Ending::StayOpen).await } else { Ok(()) }
     }
 
     /// After a ROLLBACK TO.
