@@ -51,7 +51,7 @@ pub(crate) fn end(program: &Program, access: &mut dyn Access) -> Result<(), Erro
     let (mut all, kept) = (Taken::default(), program.claimed_rows());
     program.calls.iter().filter_map(|call| call.taken.as_ref()).for_each(|taken| all.merge(taken));
     claims::end(program.seed, &kept, access)?;
-    Upkeep::Release(program.seed, all.split_off_others(&kept)).apply(access)
+    Upkeep::Release(program.seed, all.split_off_others(&kept), None).apply(access)
 }
 
 /// For a program that stays open. If its new answers have taken rows, their claims become the run's only writes.
@@ -61,7 +61,7 @@ pub(crate) fn make(program: &Program, report: &mut Report, access: &mut dyn Acce
     if matches!(report.end, End::Done | End::Failed(_)) && !rows.is_empty() {
         access.undo_from(0);
         access.begin_step(None);
-        match Error::apart(claims::make(program.seed, &rows, access))? {
+        match Error::apart(claims::make(program.seed, &rows, &program.claimed_rows(), access))? {
             Ok(()) => report.has_claimed = true,
             Err(error) => *report = Report::failed(error),
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidemark_core::Outcome;
 use tidemark_executor::{Call, Input, Program, Statement};
-use tidemark_sql::claims::{Upkeep, claimants};
+use tidemark_sql::claims::{UPKEEP_BYTES_MAX, Upkeep, claimants};
 
 use crate::Backend;
 use crate::looks::{look_in_background, next_look};
@@ -17,6 +17,8 @@ use crate::looks::{look_in_background, next_look};
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// A lease is renewed about once between two looks.
 const LOOKS_IN_VAIN_MAX: u32 = 5;
+/// A node that dies may leave thousands of claimants, and a commit for each would take too long.
+const EXPIRIES_PER_COMMIT_MAX: usize = 256;
 
 /// Never returns.
 pub async fn expire_claims(backend: Arc<dyn Backend>) {
@@ -29,13 +31,25 @@ pub async fn expire_claims(backend: Arc<dyn Backend>) {
         if !watched.is_empty() && !matches!(backend.run(&Program::empty()).await, Outcome::Finished(_)) {
             watched.clear();
         }
+        let mut due = Vec::new();
         for (id, claimant) in found {
             let (_, looks) = watched.entry(id).or_insert((claimant.renewed_at, 0));
             *looks += 1;
             if *looks > LOOKS_IN_VAIN_MAX {
-                let input = Input::RowClaims(Box::new(Upkeep::Expire(id, claimant)));
-                backend.run(&Program::of(Call::new(Statement::plain(""), input))).await;
+                due.extend(Upkeep::expiries(id, claimant));
             }
+        }
+        let mut due = due.into_iter().peekable();
+        while due.peek().is_some() {
+            let (mut program, mut bytes) = (Program::empty(), 0);
+            while bytes < UPKEEP_BYTES_MAX
+                && program.calls.len() < EXPIRIES_PER_COMMIT_MAX
+                && let Some(expiry) = due.next()
+            {
+                bytes += expiry.footprint();
+                program.calls.push(Call::new(Statement::plain(""), Input::RowClaims(Box::new(expiry))));
+            }
+            backend.run(&Program { commit: true, ..program }).await;
         }
     }
 }

@@ -19,15 +19,14 @@ pub struct Claims<Repetition> {
     /// The other site that has them, if the transaction is forwarded.
     site: Option<SiteId>,
     held: Taken,
-    /// Those that the site has yet to be told of.
+    /// Those that have been given up or weakened, at their former strengths. The site has yet to be told of them.
     given_up: Taken,
     _renewal: Repetition,
 }
 
 impl<Repetition> Claims<Repetition> {
     pub fn keep_only(&mut self, kept: &Taken) {
-        let others = self.held.split_off_others(kept);
-        self.given_up.merge(&others);
+        self.given_up.merge(&self.held.reduce_to(kept));
     }
 
     pub fn are_unsettled(&self) -> bool {
@@ -51,27 +50,28 @@ impl<H: Host> Runner<H> {
 
     /// Tells the site of the claims that have been given up. If it cannot be told, they expire with the transaction's lease.
     pub async fn settle_claims(&mut self) {
-        if let Some(request) = self.take_release()
-            && !matches!(self.host.submit(request.clone()).await.outcome, Outcome::Finished(_))
-        {
-            self.host.submit_and_forget(request);
+        let mut releases = self.take_releases().into_iter();
+        for request in releases.by_ref() {
+            if !matches!(self.host.submit(request.clone()).await.outcome, Outcome::Finished(_)) {
+                self.host.submit_and_forget(request);
+                break;
+            }
         }
+        releases.for_each(|request| self.host.submit_and_forget(request));
     }
 
     /// The same for a connection that ends.
     pub fn abandon_claims(&mut self) {
-        if let Some(request) = self.take_release() {
-            self.host.submit_and_forget(request);
-        }
+        self.take_releases().into_iter().for_each(|request| self.host.submit_and_forget(request));
     }
 
-    fn take_release(&mut self) -> Option<Request> {
-        let claims = self.claims.as_mut()?;
-        let mut rows = std::mem::take(&mut claims.given_up);
+    fn take_releases(&mut self) -> Vec<Request> {
+        let Some(claims) = &mut self.claims else { return Vec::new() };
         // A later statement may have taken some again.
-        let (site, release) = (claims.site, Upkeep::Release(claims.claimant, rows.split_off_others(&claims.held)));
+        let releases = Upkeep::releases(claims.claimant, std::mem::take(&mut claims.given_up), &claims.held);
+        let site = claims.site;
         self.claims.take_if(|claims| claims.held.is_empty());
-        Some(self.upkeep(site, release))
+        releases.map(|release| self.upkeep(site, release)).collect()
     }
 
     fn upkeep(&self, forward_to: Option<SiteId>, upkeep: Upkeep) -> Request {

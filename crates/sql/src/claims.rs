@@ -23,6 +23,8 @@ use crate::error::{Result, SqlError, fail, sqlstate};
 const CLAIM: u8 = b'c';
 const LEASE: u8 = b'l';
 const PAGE_ROWS: usize = 512;
+/// The [footprint](Taken::footprint) of the rows for one transaction of [`Upkeep`]. A block's statements may claim more than one could end.
+pub const UPKEEP_BYTES_MAX: usize = 1 << 20;
 
 /// In PostgreSQL's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -67,8 +69,9 @@ pub enum Claiming {
 pub enum Upkeep {
     #[n(0)]
     Renew(#[n(0)] u64),
+    /// The rows to give up, and those to keep at no more than these strengths. An earlier release skips the latter.
     #[n(1)]
-    Release(#[n(0)] u64, #[n(1)] Taken),
+    Release(#[n(0)] u64, #[n(1)] Taken, #[n(2)] Option<Taken>),
     /// Ends these claims, unless the lease has been renewed since it was seen.
     #[n(2)]
     Expire(#[n(0)] u64, #[n(1)] Claimant),
@@ -98,7 +101,7 @@ impl Taken {
     }
 
     pub fn footprint(&self) -> usize {
-        self.0.keys().map(|key| key.len() + 2 * size_of::<ByteVec>()).sum()
+        self.0.keys().map(footprint).sum()
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -108,6 +111,36 @@ impl Taken {
     /// Removes the rows that are not among those `kept`, and returns them.
     pub fn split_off_others(&mut self, kept: &Self) -> Self {
         Self(self.0.extract_if(.., |key, _| !kept.0.contains_key(key)).collect())
+    }
+
+    /// Removes or weakens the rows that `kept` lacks or has at a lesser strength. Returns those as they were.
+    pub fn reduce_to(&mut self, kept: &Self) -> Self {
+        let mut former = self.split_off_others(kept);
+        for (key, strength) in self.weakened_in(kept).0 {
+            former.0.extend(self.0.insert(key.clone(), strength).map(|before| (key, before)));
+        }
+        former
+    }
+
+    /// Its rows that `kept` has at a lesser strength, with that strength.
+    fn weakened_in(&self, kept: &Self) -> Self {
+        let weaker = kept.0.iter().filter(|(key, strength)| self.0.get(*key).is_some_and(|own| own > *strength));
+        Self(weaker.map(|(key, &strength)| (key.clone(), strength)).collect())
+    }
+
+    /// Parts that one transaction can end. None is empty.
+    fn into_parts(self) -> impl Iterator<Item = Self> {
+        let mut rows = self.0.into_iter();
+        std::iter::from_fn(move || {
+            let (mut part, mut bytes) = (Self::default(), 0);
+            while bytes < UPKEEP_BYTES_MAX
+                && let Some((key, strength)) = rows.next()
+            {
+                bytes += footprint(&key);
+                part.0.insert(key, strength);
+            }
+            Some(part).filter(|part| !part.is_empty())
+        })
     }
 
     pub(crate) fn add(&mut self, key: &[u8], strength: Strength) {
@@ -139,10 +172,37 @@ impl Claiming {
 }
 
 impl Upkeep {
+    /// What takes a claimant from the rows that it `had` to those that it has `kept`.
+    pub fn releases(claimant: u64, mut had: Taken, kept: &Taken) -> impl Iterator<Item = Self> + use<> {
+        let given_up = had.split_off_others(kept).into_parts().map(move |rows| Self::Release(claimant, rows, None));
+        let weakened = had.weakened_in(kept).into_parts();
+        given_up.chain(weakened.map(move |rows| Self::Release(claimant, Taken::default(), Some(rows))))
+    }
+
+    /// What ends all that was `seen` of a claimant. The first deletes its lease.
+    pub fn expiries(claimant: u64, seen: Claimant) -> impl Iterator<Item = Self> {
+        let mut parts = seen.rows.into_parts();
+        let first = Claimant { rows: parts.next().unwrap_or_default(), renewed_at: seen.renewed_at };
+        let others = parts.map(|rows| Claimant { rows, renewed_at: None });
+        std::iter::once(first).chain(others).map(move |part| Self::Expire(claimant, part))
+    }
+
+    pub fn footprint(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Renew(_) => 0,
+                Self::Release(_, rows, weakened) => rows.footprint() + weakened.as_ref().map_or(0, Taken::footprint),
+                Self::Expire(_, seen) => seen.rows.footprint(),
+            }
+    }
+
     pub fn apply(&self, access: &mut dyn Access) -> Result {
         match self {
             Self::Renew(claimant) => access.put(lease_key(*claimant, access), Bytes::new()).map(drop)?,
-            Self::Release(claimant, rows) => drop(release(*claimant, rows, access)?),
+            Self::Release(claimant, rows, weakened) => {
+                release(*claimant, rows, access)?;
+                weakened.iter().try_for_each(|rows| weaken(*claimant, rows, access))?;
+            }
             Self::Expire(claimant, seen) => {
                 let lease = lease_key(*claimant, access);
                 if access.get(&lease)?.map(|row| row.position) == seen.renewed_at {
@@ -155,11 +215,15 @@ impl Upkeep {
     }
 }
 
-/// The same run has found the `rows` free.
-pub fn make(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result {
-    for (key, &strength) in &rows.0 {
-        let key = claim_key(key, access);
+/// The same run has found the `rows` free. One that the claimant should have from `earlier` statements, and has lost, is not given
+/// back: another may have had it meanwhile, and [`end`] could no longer tell.
+pub fn make(claimant: u64, rows: &Taken, earlier: &Taken, access: &mut dyn Access) -> Result {
+    for (row, &strength) in &rows.0 {
+        let key = claim_key(row, access);
         let mut holders = holders(&key, access)?;
+        if holders.get(&claimant) < earlier.0.get(row) {
+            return Err(claim_lost().into());
+        }
         holders.entry(claimant).and_modify(|held| *held = strength.max(*held)).or_insert(strength);
         access.put(key, encoding::encode(&holders).into())?;
     }
@@ -203,19 +267,37 @@ pub(crate) fn rows_in(mut span: Span, most: usize, access: &mut dyn Access) -> R
     }
 }
 
-/// Returns whether it still had them all.
+/// Returns whether it still had them all, each at its strength.
 fn release(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result<bool> {
     let mut had_all = true;
-    for key in rows.0.keys() {
+    for (key, &strength) in &rows.0 {
         let key = claim_key(key, access);
         let mut holders = holders(&key, access)?;
-        match holders.remove(&claimant) {
-            None => had_all = false,
+        let held = holders.remove(&claimant);
+        had_all &= held >= Some(strength);
+        match held {
+            None => {}
             Some(_) if holders.is_empty() => access.delete(key)?,
             Some(_) => access.put(key, encoding::encode(&holders).into()).map(drop)?,
         }
     }
     Ok(had_all)
+}
+
+fn weaken(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result {
+    for (key, &strength) in &rows.0 {
+        let key = claim_key(key, access);
+        let mut holders = holders(&key, access)?;
+        if let Some(held) = holders.get_mut(&claimant).filter(|held| **held > strength) {
+            *held = strength;
+            access.put(key, encoding::encode(&holders).into())?;
+        }
+    }
+    Ok(())
+}
+
+fn footprint(key: &ByteVec) -> usize {
+    key.len() + 2 * size_of::<ByteVec>()
 }
 
 fn claim_lost() -> SqlError {

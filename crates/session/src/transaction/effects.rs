@@ -15,12 +15,21 @@ impl Transaction {
     /// For a run on its snapshot.
     pub(super) fn note_effects(&mut self, report: &Report) {
         self.has_written |= report.has_written || report.needs_leader || report.answers.iter().any(|it| it.locks_rows);
+        self.has_written |= self.locks_out_writers();
+    }
+
+    /// Whether an unanswered call has a `LOCK TABLE` that should keep writers out. None waits for it, so COMMIT must check the reads.
+    fn locks_out_writers(&self) -> bool {
+        let mut made = self.unanswered().iter().flat_map(|call| &call.supply).flat_map(|supply| &supply.locks);
+        made.any(|&(call, has_succeeded, _)| has_succeeded && call.locks_out_writers())
+            && self.demands.exactly_at.is_none()
     }
 
     /// For a run at a leader, after which it stays open. That tells of an answer only what is sent.
     pub(super) fn note_effects_at_leader(&mut self, report: &Report) {
         let has_written = |answer: &Answer| answer.rows_written > Some(0) || answer.taken.is_some();
-        self.has_written |= report.has_notified.is_some() || report.answers.iter().any(has_written);
+        self.has_written |=
+            report.has_notified.is_some() || report.answers.iter().any(has_written) || self.locks_out_writers();
         self.has_tried_to_write |= report.answers.iter().any(|answer| answer.rows_written.is_some());
     }
 

@@ -463,7 +463,8 @@ impl Execution {
             is_under_way,
             yields,
             confirmed,
-            awaits_standby: demands.awaits_standby,
+            // One that stays open commits only its claims, but it may turn out to repeat a commit.
+            awaits_standby: demands.awaits_standby && (program.commit || program.request_id.is_some()),
             has_claims: (program.stays_open.is_some() || program.has_claims_from(0)).then_some(()),
             ..Request::default()
         };

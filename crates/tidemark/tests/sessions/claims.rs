@@ -108,6 +108,38 @@ fn nowait_fails_by_postgresqls_strengths_and_its_error_need_not_hold() {
 }
 
 #[test]
+fn a_rollback_to_goes_back_to_the_weaker_claim() {
+    let (_cluster, [mut wire, mut other]) = start_with("sites = { A = 1 }", ["A", "A"]);
+    let lock = |strength: &str| format!("SELECT id FROM jobs WHERE id = 1 FOR {strength} NOWAIT");
+    let (share, update) = (lock("SHARE"), lock("UPDATE"));
+    for (first, then) in [(&*share, "SELECT 1"), ("SELECT 1", &*share)] {
+        wire.value(&format!("BEGIN; {first}; SAVEPOINT s; {update}"));
+        other.check(&share, "!55P03; idle");
+        wire.value(&format!("ROLLBACK TO s; {then}"));
+        assert_eq!(other.value(&share), "1");
+        other.check(&update, "!55P03; idle");
+        wire.check("COMMIT", "COMMIT; idle");
+        assert_eq!(other.value(&update), "1");
+    }
+}
+
+#[test]
+fn a_table_lock_that_keeps_writers_out_has_its_reads_checked() {
+    let (_cluster, [mut wire, mut other]) = start_with("sites = { A = 1 }", ["A", "A"]);
+    for (start, end) in [
+        ("BEGIN; LOCK done", "!40001; idle"),
+        ("BEGIN READ ONLY; LOCK done IN SHARE MODE", "!40001; idle"),
+        ("BEGIN; LOCK done IN ROW EXCLUSIVE MODE", "COMMIT; idle"),
+    ] {
+        wire.value(&format!("{start}; SELECT count(*) FROM done"));
+        wire.check("COMMIT", "COMMIT; idle");
+        wire.value(&format!("{start}; SELECT count(*) FROM done"));
+        other.check("INSERT INTO done (job) VALUES (1)", "INSERT 0 1; idle");
+        wire.check("COMMIT", end);
+    }
+}
+
+#[test]
 fn only_the_choice_of_rows_is_outside_the_serial_order() {
     let (_cluster, [mut wire, mut other]) = start_with("sites = { A = 1 }", ["A", "A"]);
     assert_eq!(wire.value(&format!("BEGIN; {NEXT}")), "1");

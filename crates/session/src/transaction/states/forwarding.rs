@@ -63,6 +63,10 @@ impl Execution {
 
     /// Takes the report of such a run.
     pub(super) fn conclude_sent(mut self, mut run: FinishedRun) -> State {
+        // What has committed is only its claims, of which its client need not hear.
+        if self.ending == Ending::StayOpen && matches!(run.report.end, End::Done | End::Failed(_)) {
+            run.receipt.absent.clear();
+        }
         if let Some(misplacement) = run.report.misplacement.take()
             && let End::Changed { call, .. } = run.report.end
             && !self.transaction.has_changed_course(call, &misplacement.stop)
