@@ -23,7 +23,7 @@ A `TRUNCATE` stops a subscriber that has a foreign key. So the rewrite notes wha
 
 - Whether keys have changed is measured, by a sum of digests over both storages, and only if a key's column is touched. No rule on types covers `'007'` becoming `7`.
 - Writes before the rewrite are in the old storage's feed, and are now sent from there. Later ones cannot be told from the copies, so only their kinds are noted.
-  Listing their keys would have put an unbounded value in the catalog. The price is that a delete after a rewrite, in one transaction, still needs a `TRUNCATE`.
+  Listing their keys would have put an unbounded value in the catalog. A later delete is made in the old storage too, unless the stored keys have changed. Only then does it need a `TRUNCATE`.
 
 ## A delete and an insert of one key
 

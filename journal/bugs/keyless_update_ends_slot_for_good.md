@@ -8,7 +8,7 @@
 
 **Fix.** The write gets `55000`, as in PostgreSQL.
 
-**Siblings.** `DELETE`, `MERGE`, `ON CONFLICT`, foreign keys' actions, and writes in a transaction that adds or drops a later key.
+**Siblings.** `DELETE`, `MERGE`, `ON CONFLICT`, foreign keys' actions, and writes in a transaction that adds or drops a later key. An update that only respells a key gets `0A000`.
 
 **Cost.** An update or a delete of a table with no key reads the publications.
 

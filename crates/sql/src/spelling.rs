@@ -5,8 +5,8 @@ use bytes::Bytes;
 use tidemark_base::Access;
 use tidemark_value::{Modifier, Type, Value, key, row};
 
-use crate::catalog::{Table, note_write_to_renewed};
-use crate::error::{Checked, Result};
+use crate::catalog::{Actions, Catalog, Table, note_write_to_renewed, own_name};
+use crate::error::{Checked, Result, unsupported};
 
 /// Whether the feed needs spellings, because the key is a later one, or a column of it has no length or scale that settles them.
 #[inline]
@@ -48,6 +48,19 @@ pub fn write_row(
         access.spell_key(key, old, new);
     }
     Ok(version)
+}
+
+/// For a row that is about to get this `value`. A feed has no old rows, so a slot could not say how the key was spelt before.
+#[inline(never)]
+pub fn require_same_if_published(table: &Table, key: &[u8], value: &Bytes, access: &mut dyn Access) -> Result {
+    let Some(old) = access.get(key)?.filter(|_| !table.is_new()) else { return Ok(()) };
+    if of(table, Some(&old.value))? != of(table, Some(value))?
+        && Catalog::new(access).publishes(table, Actions::UPDATE)?
+    {
+        let what = format!("giving a key of the published table \"{}\" another spelling", own_name(&table.name));
+        return Err(unsupported(what, "Delete the row, and insert it again in a later transaction.").into());
+    }
+    Ok(())
 }
 
 /// Fills in the columns of `row` that a `spelling` has. False if it is that of another key than the table has now.

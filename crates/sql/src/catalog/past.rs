@@ -126,6 +126,11 @@ impl Catalog<'_> {
         Ok(())
     }
 
+    pub(super) fn former_storage(&mut self, serial: u32) -> Result<Arc<Table>> {
+        let row = self.access.get(&key(FORMER_STORAGE, &serial.to_string()))?.ok_or_else(unreadable)?;
+        Ok(decode(&row.value)?.into_table(row.position)?)
+    }
+
     /// For the table of this name, which is about to become `new`, or else to lose the name.
     pub(super) fn note_former_table(&mut self, name: &str, new: Option<&Table>) -> Result<(), Stop> {
         if super::is_temporary(name) {

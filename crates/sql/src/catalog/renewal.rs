@@ -5,10 +5,11 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, encoding};
+use tidemark_base::{Access, Fragment, encoding};
 
 use super::{Actions, Catalog, Table, own_name, unreadable};
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate};
+use crate::spelling;
 
 /// By the serial of the former storage. Format 12's release neither writes nor reads them.
 const RENEWAL: u8 = b'e';
@@ -29,6 +30,9 @@ pub struct Renewal {
     pub has_inserts: bool,
     #[n(4)]
     pub has_deletes: bool,
+    /// Whether a row may have been stored under other bytes before. Unless so, a later delete is also made in the former storage.
+    #[cbor(n(5), default)]
+    pub changes_stored_keys: bool,
 }
 
 /// How the rows with which a storage begins are sent.
@@ -46,7 +50,14 @@ impl Renewal {
     /// For one of which nothing was noted.
     pub fn between(old: &Table, new: &Table) -> Self {
         let is_truncation = old.rows_since != new.rows_since;
-        Self { is_truncation, changes_values: true, changes_keys: true, has_inserts: true, has_deletes: true }
+        Self {
+            is_truncation,
+            changes_values: true,
+            changes_keys: true,
+            has_inserts: true,
+            has_deletes: true,
+            changes_stored_keys: true,
+        }
     }
 
     /// None if the `actions` that are published cannot say it. `table` is as it is afterwards.
@@ -78,6 +89,7 @@ impl Renewal {
             changes_keys: self.changes_keys || other.changes_keys,
             has_inserts: self.has_inserts || other.has_inserts,
             has_deletes: self.has_deletes || other.has_deletes,
+            changes_stored_keys: self.changes_stored_keys || other.changes_stored_keys,
         }
     }
 }
@@ -93,8 +105,7 @@ impl Catalog<'_> {
         if !self.may_have_sent(old) {
             return Ok(());
         }
-        let known = self.access.scratch().get(&scratch_key(old)).map(|it| encoding::decode::<(u32, Renewal)>(it));
-        let known = known.transpose().map_err(|_| unreadable())?;
+        let known = renewal_so_far(old, self.access)?;
         let (serial, renewal) = known.map_or((old.id.serial, more), |(serial, earlier)| (serial, earlier.and(more)));
         if known == Some((serial, renewal)) {
             return Ok(());
@@ -105,7 +116,7 @@ impl Catalog<'_> {
             let message = format!(
                 "publication \"{publication}\" could not send what this does to the rewritten table \"{table}\""
             );
-            let hint = "Insert and delete rows before the rewrite, or in a later transaction. \
+            let hint = "Write the rows before the rewrite, or in a later transaction. \
                         To give rows other keys, publish both insert and truncate.";
             return Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into());
         }
@@ -120,13 +131,21 @@ impl Catalog<'_> {
 /// For a row that is about to be put or deleted, in a table to which this transaction has given new storage.
 #[cold]
 pub fn note_write_to_renewed(table: &Table, key: &[u8], is_put: bool, access: &mut dyn Access) -> Result {
-    if !Catalog::new(access).may_have_sent(table) {
-        return Ok(());
+    let Some((serial, renewal)) = renewal_so_far(table, access)? else { return Ok(()) };
+    if !is_put && !renewal.changes_keys && !renewal.changes_stored_keys {
+        // The new storage's feed will have no trace of the row, but the former one's can.
+        let former = Catalog::new(access).former_storage(serial)?;
+        let key = Fragment { table: former.id, ..Fragment::of(key) }.key(&key[Fragment::BYTES..]);
+        return spelling::write_row(&former, key, None, None, access).map(drop);
     }
     let is_update = is_put && access.get(key)?.is_some();
     let (has_inserts, has_deletes) = (is_put && !is_update, !is_put);
     let more = Renewal { changes_values: is_update, has_inserts, has_deletes, ..Renewal::default() };
     Catalog::new(access).note_renewal(table, table, more)
+}
+
+fn renewal_so_far(table: &Table, access: &mut dyn Access) -> Checked<Option<(u32, Renewal)>> {
+    access.scratch().get(&scratch_key(table)).map(|it| encoding::decode(it).map_err(|_| unreadable())).transpose()
 }
 
 pub(super) fn key(serial: u32) -> Bytes {

@@ -335,7 +335,8 @@ impl Compiler<'_> {
         let changes_id = table.has_row_ids() && assigns(table.key_columns());
         let may_move = |index: &Index| changes_id || assigns(&index.key) || assigns(index.reads());
         let indexes = (0..table.indexes.len()).filter(|&at| may_move(&table.indexes[at])).collect();
-        Ok(Change { filter: None, may_change_all, moves: assigns(&table.key), indexes, assignments })
+        let may_respell = crate::spelling::is_kept(table) && assigns(table.key_columns());
+        Ok(Change { filter: None, may_change_all, may_respell, moves: assigns(&table.key), indexes, assignments })
     }
 
     /// `scope` is for `RETURNING`. Its first relation is the row that is written.

@@ -73,7 +73,8 @@ fn renewal(old: &Table, new: &Table, computed: &[(usize, &str)], catalog: &mut C
         old.key[0] != new.key[0] || old.home != new.home || key.iter().chain(&new.key[..1]).any(|&at| is_changed(at));
     let moves = may_move && sum_of_keys(old, key, catalog)? != sum_of_keys(new, key, catalog)?;
     let changes_keys = moves || !has_same_key || key.is_empty();
-    Ok(Renewal { changes_values: changes_values || moves, changes_keys, ..Renewal::default() })
+    let changes_stored_keys = may_move || old.key != new.key;
+    Ok(Renewal { changes_values: changes_values || moves, changes_keys, changes_stored_keys, ..Renewal::default() })
 }
 
 /// A digest of the rows' owners and of the texts in their columns `key`, in any order.

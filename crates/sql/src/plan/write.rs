@@ -119,6 +119,8 @@ pub struct Change {
     pub may_change_all: bool,
     /// Whether a key column is assigned.
     pub moves: bool,
+    /// Whether it may give the primary key an equal value of another [spelling](crate::spelling).
+    pub may_respell: bool,
     /// The indexes in which the row may move.
     pub indexes: Vec<usize>,
 }

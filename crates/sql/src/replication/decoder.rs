@@ -77,7 +77,8 @@ impl Decoder {
 
     /// Whether a consumer can have come to `lsn` by the changes up to `offered`.
     pub fn may_have_sent(lsn: Lsn, offered: Tick) -> bool {
-        lsn.tick().0 <= offered.0 + OVERFLOW_MICROS_MAX
+        // Only a count can run over, and none is whole.
+        lsn.tick().0 <= offered.0 + if lsn.is_whole() { 0 } else { OVERFLOW_MICROS_MAX }
     }
 
     pub fn sent(&self) -> Lsn {
@@ -237,4 +238,17 @@ pub fn is_quiet_at(tick: Tick, feeds: &[Fragment], access: &mut dyn Access) -> R
     }
     // Each change may be a transaction of its own.
     Ok(Lsn::start_of(last).after(2 * count) <= Lsn::end_of(tick))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_whole_tick_after_what_was_offered_has_been_sent() {
+        let (offered, next) = (Tick(1_000_000), Tick(1_000_001));
+        assert!(Decoder::may_have_sent(Lsn::end_of(offered), offered));
+        assert!(Decoder::may_have_sent(Lsn::start_of(offered).after(100_000), offered));
+        assert!(!Decoder::may_have_sent(Lsn::end_of(next), offered));
+    }
 }

@@ -4,20 +4,25 @@
 use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Fragment, OwnerId, Position};
+use tidemark_base::{Access, Fragment, LayoutId, OwnerId, Position};
 
 use super::cannot_go_on;
 use crate::catalog::Table;
 use crate::error::Result;
 
 /// By each table's [`Table::oid_serial`]: the owners that the site holds, each with its [floor](Table::floor). This is a disk format.
+/// For the tables that are yet to be made, each layout is listed too, under [`serial_of`] it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Holdings(BTreeMap<u32, BTreeMap<OwnerId, u64>>);
 
 impl Holdings {
     pub(super) fn of<'a>(tables: impl Iterator<Item = &'a Table>, access: &dyn Access) -> Self {
-        Self(tables.map(|table| (table.oid_serial(), floors(table, access))).collect())
+        let mut all = BTreeMap::from_iter(tables.map(|table| (table.oid_serial(), floors(table, access))));
+        for (layout, owner, _) in access.placement().holdings(access.site()) {
+            all.entry(serial_of(layout)).or_default().insert(owner, 0);
+        }
+        Self(all)
     }
 
     pub(super) fn has(&self, table: &Table) -> bool {
@@ -33,6 +38,13 @@ impl Holdings {
         };
         // A table that is newer than these is followed from its first change.
         let Some(before) = self.0.get(&table.oid_serial()) else {
+            let placed = [table.id.layout, table.id.layout.unless_named()].map(|it| self.0.get(&serial_of(it)));
+            let (placed, owners) = (placed.into_iter().flatten().next(), table.owners(access.placement()));
+            let is_lost =
+                |owner: &&OwnerId| !now.contains_key(owner) && placed.is_some_and(|it| it.contains_key(owner));
+            if let Some(&owner) = owners.iter().find(is_lost) {
+                return fails("this site no longer holds", owner, access);
+            }
             let harmed = now.iter().find(|(_, floor)| **floor > 0);
             return harmed.map_or(Ok(()), |(&owner, _)| fails("a lost port could write", owner, access));
         };
@@ -53,6 +65,11 @@ impl Holdings {
         }
         Ok(())
     }
+}
+
+/// No table has it.
+fn serial_of(layout: LayoutId) -> u32 {
+    u32::MAX - u32::from(layout.0)
 }
 
 pub(super) fn fragments(table: &Table, access: &dyn Access) -> Vec<Fragment> {

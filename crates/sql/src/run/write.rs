@@ -21,6 +21,7 @@ use crate::catalog::{Actions, Catalog, Table};
 use crate::error::{Checked, Error, Result, fail, sqlstate};
 use crate::plan::{Action, Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
 use crate::setting::{KNOWN_DUMP_EDITION, RESTORING, changed};
+use crate::spelling;
 
 /// An array is far larger in memory, and in COPY's formats, than it is in the store. A row within this, and the defaults of
 /// columns that are added later, fit in what a restore may send as one row. A restore may write a wider one only into a table
@@ -493,6 +494,9 @@ impl<'run> Machine<'run> {
         let Pending { key, value, moved_from, version, entries, .. } = pending;
         if moved_from.is_some() && self.occupant(&key)?.is_some() {
             return Err(self.duplicate(write, &write.table.key_name, write.table.key_columns()));
+        }
+        if write.kind.change().is_some_and(|it| it.may_respell) && moved_from.is_none() {
+            spelling::require_same_if_published(&write.table, &key, &value, self.access)?;
         }
         let indexed = (!entries.is_empty()).then(|| (key.clone(), entries));
         let version = write.table.version_offset(&key, self.access.placement())

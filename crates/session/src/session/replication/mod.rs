@@ -135,15 +135,26 @@ impl<H: Host> Session<H> {
             self.pause(PAUSE).await?;
         };
         let (confirmed, snapshot_name) = (slot.confirmed, Position::end_of(slot.began).to_string());
-        let (again, expected) = (Slot { stamp: self.host().random(), ..slot.clone() }, Some(slot.stamp));
-        self.write_slot(SlotWrite { name: name.clone(), expected: None, slot: Some(slot), holdings: Some(holdings) })
-            .await?;
-        // With very many tables that write went in pieces, among which the site does not look for holds.
-        self.write_slot(SlotWrite { name: name.clone(), expected, slot: Some(again), holdings: None }).await?;
-        match snapshot {
-            SnapshotUse::Export => self.exported = pin,
-            SnapshotUse::Use => self.import_snapshot(&snapshot_name).await?,
-            SnapshotUse::Nothing => {}
+        let (again, first) = (Slot { stamp: self.host().random(), ..slot.clone() }, slot.stamp);
+        let stamps = [first, again.stamp];
+        let write = |expected, slot, holdings| SlotWrite { name: name.clone(), expected, slot, holdings };
+        let make = async {
+            self.write_slot(write(None, Some(slot), Some(holdings))).await?;
+            // With very many tables that write went in pieces, among which the site does not look for holds.
+            self.write_slot(write(Some(first), Some(again), None)).await?;
+            match snapshot {
+                SnapshotUse::Export => self.exported = pin,
+                SnapshotUse::Use => self.import_snapshot(&snapshot_name).await?,
+                SnapshotUse::Nothing => {}
+            }
+            Ok(())
+        };
+        if let Err(error) = make.await {
+            // A client that is told of an error drops no slot, and one that is left would hold the feeds.
+            for stamp in stamps {
+                self.host().submit_and_forget(request_for(&program_of(write(Some(stamp), None, None))));
+            }
+            return Err(error);
         }
         let exported = if snapshot == SnapshotUse::Export { Value::text(snapshot_name) } else { Value::Null };
         let row = [Value::text(name), Value::text(confirmed.to_string()), exported, Value::text(PLUGIN)];

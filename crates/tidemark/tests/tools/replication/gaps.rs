@@ -98,6 +98,17 @@ fn a_copy_comes_or_goes() {
 }
 
 #[test]
+fn a_table_that_is_newer_than_the_slot_loses_a_copy() {
+    let (cluster, mut wire) = start(COPIED_AT_A, "CREATE TABLE other (id int)");
+    run(&mut wire, &[PUBLISHED_NOTES]);
+    cluster.save_note("B", 1);
+    cluster.write("new.toml", &COPIED_AT_A.replace("B = ['A']", "B = ['C']"));
+    cluster.run("apply new.toml");
+    cluster.save_note("A", 2);
+    check_ended(&cluster, 0, "this site no longer holds B's rows of table notes");
+}
+
+#[test]
 fn the_stream_waits_for_a_port_that_is_cut_off_and_ends_if_its_copy_is_reseeded() {
     let (cluster, _) = start(&format!("{COPIED_AT_A}[settings]\norder = ['B', 'A', 'C']"), PUBLISHED_NOTES);
     let command = std::fs::read_to_string(format!("/proc/{}/cmdline", cluster.node("B-1")["pid"])).unwrap();

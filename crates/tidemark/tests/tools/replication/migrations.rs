@@ -89,11 +89,15 @@ fn a_rewrite_is_sent_as_what_it_does_to_the_rows() {
             "ALTER TABLE t ALTER v TYPE text; INSERT INTO t VALUES (4)",
             "D t(1,-) I t(1,1) D t(3,-) I t(3,0) D t(4,-) I t(4,-)",
         ),
-        ("DROP TABLE u; ALTER TABLE t ALTER v TYPE int USING 5; DELETE FROM t WHERE id > 1", "T t I t(1,5)"),
+        ("ALTER TABLE t ALTER v TYPE int USING 4; DELETE FROM t WHERE id = 3", "D t(3,-) U t(1,4) U t(4,4)"),
+        (
+            "DROP TABLE u; ALTER TABLE t ALTER id TYPE int, ALTER v TYPE int USING 5; DELETE FROM t WHERE id > 1",
+            "T t I t(1,5)",
+        ),
         ("ALTER TABLE t ALTER id TYPE int USING id + 1", "T t I t(2,5)"),
         ("ALTER PUBLICATION p SET (publish = 'insert, update, delete')", ""),
         ("ALTER TABLE t ALTER id TYPE int USING id + 1", "!55000"),
-        ("ALTER TABLE t ALTER v TYPE text; DELETE FROM t", "!55000"),
+        ("ALTER TABLE t ALTER id TYPE text; DELETE FROM t", "!55000"),
         ("ALTER TABLE t ALTER id TYPE text", "U t(2,5)"),
         ("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (v)", ""),
         ("ALTER PUBLICATION p SET (publish = 'insert')", ""),
@@ -103,6 +107,24 @@ fn a_rewrite_is_sent_as_what_it_does_to_the_rows() {
             "INSERT INTO t VALUES ('b', 7); TRUNCATE t; INSERT INTO t VALUES ('c', 8); ALTER TABLE t ALTER v TYPE int USING 9",
             "I t(b,7) I t(c,9)",
         ),
+    ];
+    check_behind(&cluster, &mut wire, &steps);
+}
+
+#[test]
+fn a_key_that_has_several_spellings_keeps_its_own() {
+    let (cluster, mut wire) = start(ONE_SITE, SCHEMA);
+    let steps = [
+        ("CREATE TABLE k (id numeric, v int); INSERT INTO k VALUES (1.50, 1)", "I k(1.50,1)"),
+        (
+            "ALTER TABLE k ADD PRIMARY KEY (id); CREATE TABLE n (id numeric PRIMARY KEY); INSERT INTO n VALUES (1.0)",
+            "I n(1.0)",
+        ),
+        ("UPDATE k SET id = 1.5", "!0A000"),
+        ("INSERT INTO n VALUES (1) ON CONFLICT (id) DO UPDATE SET id = excluded.id", "!0A000"),
+        ("UPDATE k SET id = 1.50, v = 2", "U k(1.50,2)"),
+        ("UPDATE n SET id = 2.00", "D n(1.0) I n(2.00)"),
+        ("ALTER TABLE k ALTER v TYPE text; DELETE FROM k", "D k(1.50,-)"),
     ];
     check_behind(&cluster, &mut wire, &steps);
 }

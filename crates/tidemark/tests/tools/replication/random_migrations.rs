@@ -140,6 +140,10 @@ fn check_seed(seed: u64, has_faults: bool) {
             if takes_writes && schema.below(2) == 0 {
                 source = first + &source;
             }
+            // An insert into `moves` after its rewrite would be refused.
+            if schema.below(2) == 0 && !source.contains("moves") {
+                source += &schema.write();
+            }
             at_source(&source);
             waiting.push((step, subscriber));
         }
