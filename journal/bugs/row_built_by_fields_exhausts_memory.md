@@ -6,7 +6,7 @@
 
 **Cause.** `set_field` checked no size, and RAISE printed the whole row before it cut the text.
 
-**Fix.** A variable has the limit of a table's row, since a trigger's `NEW` is one. RAISE prints only what it keeps.
+**Fix.** A variable has the limit of a table's row, since a trigger's `NEW` is one. RAISE prints only as much of a composite value as it keeps.
 
 **Siblings.** The detail of a broken constraint printed whole values too.
 

@@ -361,7 +361,10 @@ impl<'run> Machine<'run> {
 
     fn error_text(&mut self, value: &Value) -> Result<String> {
         self.spend(PRINTING_EFFORTS * effort(value))?;
-        // One byte more than fits, so that the message is seen to be cut.
+        if !value.is_composite() {
+            return Ok(value.to_string());
+        }
+        // Its text can be of any length. One byte more than fits shows that the message was cut.
         Ok(tidemark_value::wire::excerpt(value, ERROR_TEXT_BYTES_MAX + 1))
     }
 
