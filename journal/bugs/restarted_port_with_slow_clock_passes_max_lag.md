@@ -6,7 +6,7 @@
 
 **Cause.** Its time went on from its log, so its downtime counted for nothing.
 
-**Fix.** A node whose wall clock is more than 10 s behind its log, before it has heard any other, notes that nothing up to there can be dated. Such a position is reported as old as time itself, and no `max_lag` but 0 takes it. That outlasts a `resume`, and ends for each copy when its owner's marks come.
+**Fix.** A node whose wall clock is more than 10 s behind its log, before it has heard any other, notes that nothing up to there can be dated. Such a position is reported as old as time itself, and no `max_lag` but 0 takes it. That outlasts a `resume`, and ends when another site's time is heard, which the members pass on. Our first version never ended it, and the simulator's check that no lag is overstated caught that. That check now accepts the one answer "unknown", and only in a run whose clocks were over 10 s apart.
 
 **What is left.** A clock that is slow by less than the downtime plus 10 s is not behind the log. The node then has the same disk and the same readings as after a shorter stop with a right clock, so no rule can tell the two apart without refusing every bounded read at a restarted port that is cut off.
 

@@ -83,6 +83,19 @@ impl NetworkTime {
         }
     }
 
+    pub fn has_gap(self) -> bool {
+        self.undated_through.is_some()
+    }
+
+    /// Comes before another node's `time` is heard. One that has no such gap dates everything again.
+    pub fn hear_of_gap(&mut self, has_gap: bool, time: Tick) {
+        if !has_gap {
+            self.undated_through = None;
+        } else if !self.is_shared {
+            self.undated_through = self.undated_through.or(Some(time));
+        }
+    }
+
     /// What this machine's wall clock shows.
     pub fn wall(self, moment: Moment) -> Tick {
         Tick(moment.0.wrapping_add(self.wall_offset))
@@ -241,6 +254,8 @@ mod tests {
             time.trust_wall(now, stopped);
             time.note_log(now + hour, stopped + hour);
             assert_eq!([stopped, stopped.next()].map(|tick| time.can_date(tick)), [is_dated, true]);
+            time.hear_of_gap(false, stopped + hour);
+            assert!(time.can_date(stopped));
         }
     }
 

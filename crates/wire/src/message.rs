@@ -42,6 +42,9 @@ pub enum Body {
         /// Until the sender knows that its site may take writes after a restart: the sites that have yet to answer.
         #[n(6)]
         awaited: Option<Vec<SiteId>>,
+        /// Set while the sender's time lacks a downtime that nothing has measured.
+        #[n(7)]
+        has_time_gap: Option<bool>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     #[n(1)]

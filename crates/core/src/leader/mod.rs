@@ -731,7 +731,7 @@ fn may_forget_us(context: &Context, ping: &Ping) -> bool {
     context.placement().is_joining(context.site) && change(ping.placement.step) < change(context.step())
 }
 
-/// The migration of a site that an earlier release has left in a format that this program does not work in. It is one entry of the log,
+/// The migration of a site that an earlier release has left in a format that this program does not work in. It is in one entry of the log,
 /// so all members replay what comes before it in the old format, and a kill leaves it done or undone.
 ///
 /// It also says that the site has no fence anywhere. That is so: a site in such a format has just lifted them all.
@@ -740,7 +740,10 @@ fn leave_earlier_format(context: &Context, pending: &mut Pending) {
     let has_yet_to_choose = frontier.is_blank() && context.placement().spec().number == 0;
     let is_due = frontier.changes.course.format < oldest && !has_yet_to_choose;
     if let Some(stream_id) = frontier.stream_id.filter(|_| is_due) {
-        pending.record(Event::Found(stream_id, Some(oldest)));
+        // One format at a time, which tells a migration from a founding.
+        for format in (frontier.changes.course.format.0 + 1).max(tidemark_base::Format::ELEVEN.0)..=oldest.0 {
+            pending.record(Event::Found(stream_id, Some(tidemark_base::Format(format))));
+        }
     }
 }
 

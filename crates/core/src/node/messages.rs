@@ -38,27 +38,7 @@ impl Node {
             return Ok(());
         }
         match body {
-            Body::Member { envelope, time, readable_through, straggler, file, own_rows_through, awaited } => {
-                let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
-                if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
-                    self.admit(from.member, restarted);
-                }
-                if self.awaited.is_some() && self.consensus.is_current(from.member, sender, to) {
-                    self.hear_clearance(from.member, awaited);
-                }
-                if let Some(time) = time.filter(|_| self.consensus.is_current(from.member, sender, to)) {
-                    self.time.hear(now, time, Duration::ZERO);
-                }
-                if let Some(through) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
-                    let (of_all_rows, of_own_rows) =
-                        (Sight { through, straggler }, own_rows_through.unwrap_or(tidemark_base::Tick::MAX));
-                    let sight = MemberSight { of_all_rows, of_own_rows };
-                    self.has_news_for_leader |= self.members_sight.insert(from.member, sight) != Some(sight);
-                }
-                if let Some(file) = file.filter(|_| self.consensus.is_current(from.member, sender, to)) {
-                    self.hear_file(now, from.member, file);
-                }
-            }
+            Body::Member { .. } => self.handle_member(now, from, body),
             Body::Gateway { from: sender, to, message } => {
                 if self.consensus.is_current(from.member, sender, Some(to)) {
                     self.handle_gateway_message(now, from.member, sender, message);
@@ -100,10 +80,42 @@ impl Node {
         Ok(())
     }
 
+    fn handle_member(&mut self, now: Moment, from: NodeId, body: Body) {
+        let Body::Member { envelope, time, readable_through, straggler, file, own_rows_through, awaited, has_time_gap } =
+            body
+        else {
+            unreachable!("only a member's message is passed here")
+        };
+        let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
+        if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
+            self.admit(from.member, restarted);
+        }
+        let is_current = self.consensus.is_current(from.member, sender, to);
+        if self.awaited.is_some() && is_current {
+            self.hear_clearance(from.member, awaited);
+        }
+        if let Some(time) = time.filter(|_| is_current) {
+            self.time.hear_of_gap(has_time_gap == Some(true), time);
+            self.time.hear(now, time, Duration::ZERO);
+        }
+        if let Some(through) = readable_through.filter(|_| is_current) {
+            let (of_all_rows, of_own_rows) =
+                (Sight { through, straggler }, own_rows_through.unwrap_or(tidemark_base::Tick::MAX));
+            let sight = MemberSight { of_all_rows, of_own_rows };
+            self.has_news_for_leader |= self.members_sight.insert(from.member, sight) != Some(sight);
+        }
+        if let Some(file) = file.filter(|_| is_current) {
+            self.hear_file(now, from.member, file);
+        }
+    }
+
     fn handle_ping(&mut self, now: Moment, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
         match ping.is_time_provisional {
             Some(true) => self.time.hear_wall(now, ping.wall, self.replica.state.frontier.present().tick),
-            _ => self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2),
+            _ => {
+                self.time.hear_of_gap(false, ping.time);
+                self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
+            }
         }
         if self.with_leader(now, |leader, host| leader.handle_ping(host, from, ping)).transpose()?.is_none() {
             self.stand_in_for_leader(now, from, ping);
@@ -200,10 +212,19 @@ impl Node {
                 let (readable_through, straggler) = (sight.map(|it| it.through), sight.and_then(|it| it.straggler));
                 let file = envelope.is_hello().then(|| Box::new(self.context.conduct_in_file().clone()));
                 let own_rows_through = file.is_some().then_some(self.replica.view.frontier.own.marks.late);
-                let awaited = self.awaited.clone();
+                let (awaited, has_time_gap) = (self.awaited.clone(), self.time.has_gap().then_some(true));
                 Output::send(
                     NodeId { member: to, ..self.id },
-                    Body::Member { envelope, time, readable_through, straggler, file, own_rows_through, awaited },
+                    Body::Member {
+                        envelope,
+                        time,
+                        readable_through,
+                        straggler,
+                        file,
+                        own_rows_through,
+                        awaited,
+                        has_time_gap,
+                    },
                 )
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),

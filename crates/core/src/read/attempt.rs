@@ -119,7 +119,13 @@ impl View {
         value: T,
     ) -> Answer<T> {
         let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
-        let lag = self.time.age(request.allowing_for(time_lead).began, at.tick);
+        let began = request.allowing_for(time_lead).began;
+        // The leader confirms such a read by no clock.
+        let lag = if request.freshness.wants_present() {
+            self.time.at(began).since(at.tick)
+        } else {
+            self.time.age(began, at.tick)
+        };
         Answer { value, position: at, lag, time_lead, went_back_for, copies_read: CopiesRead::default() }
     }
 }

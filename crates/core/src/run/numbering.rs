@@ -82,7 +82,11 @@ impl Numbering {
         if crate::Mistake::OverlookDeletions.is_planted() {
             return true;
         }
-        self.0.iter().all(|&(fragment, above, number)| number >= above.first_number(frontier, fragment, at))
+        self.0.iter().all(|&(fragment, above, number)| match above.first_number(frontier, fragment, at) {
+            // A run that has changed its lane may now come before the first deletion.
+            1 => number == 1,
+            least => number >= least,
+        })
     }
 
     /// Adds those of `spoilt` that do not hold.

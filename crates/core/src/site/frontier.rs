@@ -526,8 +526,8 @@ impl Frontier {
 
     fn found(&mut self, stream_id: StreamId, format: Option<tidemark_base::Format>) {
         self.stream_id = self.stream_id.or(Some(stream_id));
-        let twelve = tidemark_base::Format::TWELVE;
-        let is_migration = !self.is_blank() && self.changes.course.format < twelve && format >= Some(twelve);
+        let is_migration =
+            self.changes.course.format == tidemark_base::Format::ELEVEN && format > Some(tidemark_base::Format::ELEVEN);
         let changes = Arc::make_mut(&mut self.changes);
         changes.begin_in(format);
         if is_migration {

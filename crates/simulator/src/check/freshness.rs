@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Placement, Plan, Position, SiteId};
+use tidemark_base::{NodeId, Placement, Plan, Position, SiteId, Tick};
 use tidemark_core::Freshness;
 
 use super::{Violation, ensure};
@@ -11,6 +11,8 @@ use crate::history::History;
 
 /// Lags are exact to the microsecond, but drift is not.
 const ROUNDING: Duration = Duration::from_millis(1);
+/// From which a node doubts its wall clock.
+const CLOCK_BEHIND_MIN: Duration = Duration::from_secs(10);
 /// A site rounds another's lead up by as much as this.
 const LEAD_STEP: Duration = Duration::from_millis(10);
 
@@ -108,6 +110,13 @@ fn check_claim(
         );
     }
     let age = (EPOCH + noted).since(position.tick);
-    ensure!(lag <= age + time_lead + clock_error, Freshness, "{}, which was {age:?} old, but was told {lag:?}", who());
+    // Only a clock that is far behind its log makes a node say that it cannot tell, which it does by giving all the time there has been.
+    let is_undated = clock_error > CLOCK_BEHIND_MIN && lag + clock_error >= EPOCH.since(Tick(0));
+    ensure!(
+        is_undated || lag <= age + time_lead + clock_error,
+        Freshness,
+        "{}, which was {age:?} old, but was told {lag:?}",
+        who()
+    );
     Ok(())
 }

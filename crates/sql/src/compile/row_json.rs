@@ -1,6 +1,6 @@
 //! Whole rows as arguments of the functions that make JSON, as in `row_to_json(t)` and `json_agg(t)`.
 //!
-//! These functions would only turn a row into an object, so that is what they are given. It needs no format 12.
+//! These functions would only turn a row into an object, so that is what they are given.
 
 use tidemark_value::{Type, Value, resolve_function};
 
@@ -26,11 +26,11 @@ impl Compiler<'_> {
             return Ok((name, self.exprs(written)?));
         }
         let mut arguments = Vec::new();
-        for argument in written {
+        for &argument in &written {
             let object = self.row_as_json(argument)?;
             let (is_object, value) = (object.is_some(), object.map_or_else(|| self.expr(argument), Ok)?);
             name = match name {
-                "row_to_json" if is_object || value.of.is_row() => "to_json",
+                "row_to_json" if written.len() == 1 && (is_object || value.of.is_row()) => "to_json",
                 "json_agg" if is_object => "tidemark_json_agg_of_rows",
                 _ => name,
             };

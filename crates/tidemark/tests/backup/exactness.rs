@@ -100,7 +100,7 @@ fn the_comments_on_all_that_is_still_there_come_back() {
                     COMMENT ON INDEX t_pkey IS 'key'; COMMENT ON SCHEMA public IS 'schema'";
     assert_eq!(ask(&restored(&old, ONE_SITE), "A", comments), expected);
 
-    edit(&old.path("saved"), "manifest.json", "\"format\": 2", "\"format\": 1");
+    edit(&old.path("saved"), "manifest.json", &format!("\"format\": {}", 1 + DUMP_EDITION), "\"format\": 1");
     edit(&old.path("saved"), "manifest.json", "ON CONSTRAINT twin", "ON CONSTRAINT on_a");
     Cluster::start(ONE_SITE, "").run(&format!("restore {}", old.path("saved").display()));
 }
@@ -247,7 +247,7 @@ fn an_older_backups_foreign_keys_protect_the_parents_that_other_owners_refer_to(
     let old = Cluster::start(&format!("{TWO_SITES}{copies}"), schema);
     write_once(&old, "B", "INSERT INTO child VALUES ('B', 'A', 1)");
     old.run("backup saved");
-    edit(&old.path("saved"), "manifest.json", "\"format\": 2", "\"format\": 1");
+    edit(&old.path("saved"), "manifest.json", &format!("\"format\": {}", 1 + DUMP_EDITION), "\"format\": 1");
     edit(&old.path("saved"), "manifest.json", "crossings", "unheard of");
     let new = Cluster::start(TWO_SITES, "");
     new.run(&format!("restore {}", old.path("saved").display()));
