@@ -13,6 +13,7 @@ Eleven planted mistakes are each found in at most eight steps. Seven of them wer
 3. **An owner's answer counts only once the port names that owner.** A sell-out that finds another sell-out's record goes on to the other owners.
 4. **A write to a group fences and reads a key that stands for its id,** and looks for the other members' tries again as it commits.
 5. **Under `await_standby`, each step waits for its site's standby,** and the attempt ends if that is absent.
+6. **Every site is told of a referral,** so any heir has it. **A restored id counts at a group's other members,** since it does not say where it wrote.
 
 | for rule 4 | verdict |
 | --- | --- |
@@ -35,3 +36,5 @@ Eleven planted mistakes are each found in at most eight steps. Seven of them wer
 - Two members' attempts can miss each other while one is on its way, if the upper member's uses none of the tables that the lower's writes.
 - An attempt that writes nothing leaves no sign among a group's rows, so a later one at another member may still book.
 - A port that is also an owner answers from another port's sell-out, without asking the other owners that this has read. The model leaves that case out.
+- Without `await_standby`, a port can be lost after its write has reached the owner, and before its referral has reached anybody.
+- A restored id counts at the sites that have been members in the new cluster. If its site has never been one there, a repeat at a member runs.

@@ -39,7 +39,7 @@ In the first two it reads the answers at each cut, and stops at an error. In the
 
 ## What a node cannot tell
 
-- **The simple mode, with the id inside a working statement.** Until the next Query arrives, that is the documented single call. To wait for it slows every single call, and no wait is long enough. To refuse it breaks a safe
+- **The simple mode, with the id inside a working statement.** Until the next Query arrives, that is the documented single call. To wait for it slows every single call, so [only repeats wait](bugs/jdbc_repeat_runs_rest_of_request_again.md), and no wait is long enough. To refuse it breaks a safe
   program. To end the connection after the commit leaves the request half done. The only message that the driver answers while it reads is one that starts a COPY, which a pooler would take for one.
 - **An id that comes after a cut.** The part before it has committed, with no sign that an id would follow.
 - **A pooler that passes on neither sign.**

@@ -146,6 +146,14 @@ pub trait Access: ClusterView {
         Ok(None)
     }
 
+    /// Tells every site where this one has sent the request id with this key, since any may become its heir. It is the transaction's last write.
+    fn spread_referral(&mut self, _key: &[u8], _referral: Bytes) {}
+
+    /// The last that has come here of those from the retired site whose id has this key.
+    fn inherited_referral(&mut self, _key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        Ok(None)
+    }
+
     /// The uses of this site's request id `key` at sites that it does not answer for: one that is handing its rows over to it, and the
     /// other writers of the groups whose rows the transaction has read so far, in this run or `earlier` on a snapshot.
     fn uses_elsewhere(&mut self, _key: &[u8], _earlier: &[Fragment]) -> Result<Vec<(SiteId, Trace)>, Stop> {

@@ -56,6 +56,11 @@ impl Provenance {
         Self::replace(record, |it| Some(Self { position: it.position.or(Some(position)), ..it }))
     }
 
+    /// Whether the record has had one, and has lost it in a restore or when an heir got all its rows.
+    pub fn was_dropped(record: &[u8]) -> bool {
+        at_field(record).is_some_and(|mut it| it.null().is_ok())
+    }
+
     pub fn of(record: &[u8]) -> Option<Self> {
         at_field(record)?.decode().ok()
     }

@@ -8,7 +8,7 @@
 //! client's site names that owner. `tidemark_model::ids` checks these rules.
 //!
 //! Each step is a transaction at one site, which may be repeated or left undone. So nothing is held, and nothing needs cleaning up.
-//! The rows expire like ids, and pass to an heir with them.
+//! The rows expire like ids. Every site is told of a referral, so that any heir has it.
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -91,6 +91,9 @@ pub(crate) fn take_step(id: &RequestId, program: &Program, access: &mut dyn Acce
     let last = read(id, program, [here, from], access)?.map(|row| row.number.saturating_add((from == here).into()));
     let row = Row { number: number.max(last.unwrap_or(number)), to: access.placement().site_name(to).to_owned() };
     access.put(key(id, program, [here, from], access.placement()), encode(&row))?;
+    if from == here {
+        access.spread_referral(&key_of_id(id, program, here, access.placement()), encode(&row));
+    }
     Ok(Some(Report { referral: Some(Box::new(Referral { from, to, number: row.number })), ..done() }))
 }
 
@@ -108,7 +111,14 @@ pub(crate) fn standing(
     let (here, placement) = (access.site(), access.placement());
     let homes = Vec::from_iter(placement.homes_written_by(here).filter(|&it| has_ids_of(placement, here, it)));
     for from in homes {
-        let Some(Row { number, to }) = read(id, program, [from, from], access)? else { continue };
+        let own = read(id, program, [from, from], access)?;
+        let spread = if from == here {
+            None
+        } else {
+            access.inherited_referral(&key_of_id(id, program, from, access.placement()))?
+        };
+        let rows = own.into_iter().chain(spread.and_then(|it| encoding::decode(&it).ok()));
+        let Some(Row { number, to }) = rows.max_by_key(|it| it.number) else { continue };
         let placement = access.placement();
         let Some(first) = placement.site_ever_named(&to) else { continue };
         let keepers = placement.writers(placement.owner_of(first)).iter().copied();
@@ -136,7 +146,10 @@ fn read(id: &RequestId, program: &Program, sites: [SiteId; 2], access: &mut dyn 
 
 /// Among the rows of `home`, that for the referrals `from` a site.
 fn key(id: &RequestId, program: &Program, [home, from]: [SiteId; 2], placement: &Placement) -> Bytes {
-    let owner = placement.owner_of(home);
-    let of_id = id.keys(program.identity.as_deref(), owner).next().expect("an id has a key");
+    let (owner, of_id) = (placement.owner_of(home), key_of_id(id, program, home, placement));
     Fragment { table: REFERRALS, owner }.key(&[&from.0.to_be_bytes()[..], &of_id[Fragment::BYTES..]].concat())
+}
+
+fn key_of_id(id: &RequestId, program: &Program, home: SiteId, placement: &Placement) -> Bytes {
+    id.keys(program.identity.as_deref(), placement.owner_of(home)).next().expect("an id has a key")
 }

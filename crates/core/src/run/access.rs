@@ -9,6 +9,7 @@ use tidemark_base::{
 
 use super::memo::Scan;
 use super::numbering::Above;
+use super::receipts::receipt_for_referral;
 use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BETWEEN_CHECKS, units_to_read};
 use crate::Version;
 use crate::rules::Read;
@@ -246,6 +247,14 @@ impl Access for Run<'_> {
             self.note_first_try(key, *position, record)?;
         }
         Ok(trace)
+    }
+
+    fn spread_referral(&mut self, key: &[u8], referral: Bytes) {
+        self.receipts = vec![receipt_for_referral(key, referral)];
+    }
+
+    fn inherited_referral(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        self.referral_by_receipt(key)
     }
 
     fn uses_elsewhere(&mut self, key: &[u8], earlier: &[Fragment]) -> Result<Vec<(SiteId, Trace)>, Stop> {

@@ -8,6 +8,8 @@
 //! Some effects can outlive a site in no rows that its heir gets: a change of the schema, a write to a group that has other members,
 //! and whatever came from a backup. Their receipts go with the site's [`LayoutId::HOME`] rows, which every site holds.
 //!
+//! So does that of a referral, whose write is another owner's.
+//!
 //! A backup has no use for a receipt's parts, which speak of this cluster's copies. It keeps the id alone, with an empty record. That
 //! gives way to the id's own row, and otherwise leaves the request in doubt.
 //!
@@ -45,9 +47,13 @@ pub(super) struct Receipt {
 }
 
 impl Receipt {
-    /// A standby has these, for their answers. That of a restored id names no parts either, but has no record.
+    /// A standby has these, for their answers.
     pub fn has_written_nothing(&self) -> bool {
-        self.parts.is_empty() && !(self.record.is_empty() && self.outline.is_none())
+        self.parts.is_empty() && !self.is_of_restored()
+    }
+
+    pub fn is_of_restored(&self) -> bool {
+        self.parts.is_empty() && self.record.is_empty() && self.outline.is_none()
     }
 
     pub fn trace(&self, position: Position, fate: Fate) -> Trace {
@@ -61,7 +67,24 @@ pub(crate) fn receipt_for_restored(id_key: &[u8]) -> (Bytes, Bytes) {
     (key, encode(&Receipt { parts: BTreeSet::new(), record: Bytes::new(), outline: None }))
 }
 
+pub(super) fn receipt_for_referral(id_key: &[u8], referral: Bytes) -> Write {
+    let key = Fragment::receipts((LayoutId::HOME, Fragment::of(id_key).owner)).receipt_key(&as_referral(id_key));
+    let value = encode(&Receipt { parts: BTreeSet::new(), record: referral, outline: None });
+    Write { key, operation: Operation::Insert, number: 1, value }
+}
+
+/// It has the form of an id of a role that does not exist, so whatever lists ids passes it over, in every release.
+fn as_referral(id_key: &[u8]) -> Bytes {
+    Fragment::of(id_key).key(&[&u32::MAX.to_be_bytes(), &id_key[Fragment::BYTES..], &[0]].concat())
+}
+
 impl Run<'_> {
+    /// See [`Access::inherited_referral`].
+    pub(super) fn referral_by_receipt(&mut self, id_key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        let everywhere = Fragment::receipts((LayoutId::HOME, Fragment::of(id_key).owner));
+        Ok(self.receipt_in(everywhere, &as_referral(id_key))?.map(|(_, it)| it.record))
+    }
+
     pub(super) fn own_provenance(&self) -> Provenance {
         let written = self.writes.fragments().filter(|it| it.table.layout != LayoutId::REQUESTS);
         Provenance { site: self.site(), parts: written.map(Fragment::placed_as).collect(), position: None, doubt: None }

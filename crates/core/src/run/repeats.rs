@@ -104,18 +104,27 @@ impl Run<'_> {
         }
     }
 
-    /// The tries that have written the rows of `owner` at sites that this one does not answer for.
+    /// The tries that have written the rows of `owner` at sites that this one does not answer for. An id from a backup does not say
+    /// where it wrote, so that of another member, or of a former member's heir, may be one.
     fn uses_among_rows_of(&mut self, owner: OwnerId, id_key: &[u8]) -> Result<Vec<(SiteId, Trace)>, Stop> {
         let (placement, frontier, mut uses) = (self.rows.placement, self.frontier, Vec::new());
+        let key_at = |home| Fragment::requests(placement.owner_of(home)).key(&id_key[Fragment::BYTES..]);
         for &home in placement.authors(owner) {
             if !self.is_foreign(home) {
                 continue;
             }
-            let id_key = Fragment::requests(placement.owner_of(home)).key(&id_key[Fragment::BYTES..]);
             for receipts in frontier.receipts_from(home).filter(|it| it.placed_as().1 == owner) {
-                let found = self.receipt_in(receipts, &id_key)?.filter(|(_, it)| !it.has_written_nothing());
+                let found = self.receipt_in(receipts, &key_at(home))?.filter(|(_, it)| !it.has_written_nothing());
                 uses.extend(found.map(|(position, it)| (home, it.trace(position, Fate::Kept))));
             }
+        }
+        let members = placement.authors(owner).iter().filter(|_| placement.authors(owner).len() > 1);
+        let keepers =
+            members.flat_map(|&home| placement.writers(placement.owner_of(home)).iter().copied().chain([home]));
+        for home in BTreeSet::from_iter(keepers.filter(|&it| self.is_foreign(it))) {
+            let everywhere = Fragment::receipts((LayoutId::HOME, placement.owner_of(home)));
+            let found = self.receipt_in(everywhere, &key_at(home))?.filter(|(_, it)| it.is_of_restored());
+            uses.extend(found.map(|(position, it)| (home, it.trace(position, Fate::Kept))));
         }
         Ok(uses)
     }

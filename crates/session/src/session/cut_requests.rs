@@ -12,9 +12,11 @@
 
 use std::time::Duration;
 
+use tidemark_executor::{DroppedCalls, RequestId};
 use tidemark_sql::{Column, Command, request_id_in};
 use tidemark_value::Result;
 
+use super::repeats::own_request_id;
 use super::{Failure, Session};
 use crate::protocol::{Frame, tag};
 use crate::statements::Prepared;
@@ -23,7 +25,7 @@ use crate::{Host, errors};
 /// The driver's own numbers: what it expects of each statement beside a row, and the sum that it stays under.
 const ANSWER_BYTES: usize = 250;
 const ANSWERS_BYTES_MAX: usize = 64_000;
-/// How long a connection's first query string with an id waits for one behind it. The later ones do not wait, since all single calls would.
+/// How long a query string with an id waits for one behind it, if it is its connection's first or a repeat. No other waits, since all single calls would.
 const FIRST_WAIT: Duration = Duration::from_millis(250);
 
 /// The size of a column as JDBC is told it. The driver uses that only for its estimate, which guards against a deadlock with a
@@ -62,7 +64,7 @@ impl<H: Host> Session<H> {
 
     /// Comes before a query string of JDBC's is run. That driver sends one behind another only for the same call or batch.
     pub(super) async fn require_whole_string(&mut self, text: &str, command: &Command) -> Result<(), Failure> {
-        if self.block.has_begun() || !names_request(text, command) || !self.has_more_input().await {
+        if self.block.has_begun() || !names_request(text, command) || !self.has_more_input(text).await {
             return Ok(());
         }
         while self.read_ahead.is_empty() {
@@ -80,9 +82,18 @@ impl<H: Host> Session<H> {
         }
     }
 
-    async fn has_more_input(&mut self) -> bool {
-        let wait = if std::mem::replace(&mut self.has_waited_for_rest, true) { Duration::ZERO } else { FIRST_WAIT };
+    async fn has_more_input(&mut self, text: &str) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_waited_for_rest, true);
+        let wait = if is_first || self.has_used_id(text) { FIRST_WAIT } else { Duration::ZERO };
         !self.read_ahead.is_empty() || self.host().has_input_within(wait).await
+    }
+
+    /// As far as this node knows. Only behind a repeat can the rest of a request run a second time.
+    fn has_used_id(&mut self, text: &str) -> bool {
+        let Ok(Some(name)) = own_request_id(text, &[]) else { return false };
+        let (id, identity) =
+            (RequestId::new(name, &[], &[], 0, &DroppedCalls::default()), self.runner.identity.clone());
+        matches!(self.runner.peek(|access| id.is_used(identity.as_deref(), access)), Some(Ok(true)))
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Fragment, OwnerId, Provenance, Span};
+use tidemark_base::{Access, Direction, Doubt, Fragment, LayoutId, OwnerId, Position, Provenance, SiteId, Span};
 use tidemark_value::{SqlError, Value};
 
 use super::require_administrator;
@@ -73,7 +73,7 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
         let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
         for (key, row) in &page.rows {
             let record = if row.value.len() > RECORD_BYTES_MAX { header_of(&row.value)? } else { &row.value };
-            let record = Provenance::stamp(record, row.position);
+            let record = for_backup(record, row.position, SiteId(fragment.owner.0), access);
             let Some(row) = shown(key, &record, &roles)? else { continue };
             rows.push(row);
             bytes += key.len() + record.len();
@@ -85,6 +85,30 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
             return Ok(rows);
         }
     }
+}
+
+/// The `record` of an id of `home`, with all that a restore or an heir needs to tell whether its rows have come too.
+fn for_backup(record: &[u8], position: Position, home: SiteId, access: &dyn Access) -> Vec<u8> {
+    let placement = access.placement();
+    // An id is restored after its rows, so a copy that has got as far has those. With a seed, every copy began with them.
+    if Provenance::was_dropped(record) && position.tick > Position::MIN.tick && !placement.is_retired(home) {
+        let writable = placement.holdings(home).filter(|(.., holding)| holding.is_writable());
+        let homes = placement.homes_written_by(home).map(|it| (LayoutId::HOME, placement.owner_of(it)));
+        let parts = writable.map(|(layout, owner, _)| (layout, owner)).chain(homes).collect();
+        return Provenance::set(record, Some(Provenance { site: home, parts, position: Some(position), doubt: None }));
+    }
+    Provenance::replace(record, |it| {
+        let doubt = it.doubt.or_else(|| it.parts.iter().any(|&it| is_left_out(it, access)).then_some(Doubt::AtHeir));
+        Some(Provenance { position: it.position.or(Some(position)), doubt, ..it })
+    })
+}
+
+/// Whether a backup without some sites may lack these rows, although it has this site's ids.
+fn is_left_out(part: (LayoutId, OwnerId), access: &dyn Access) -> bool {
+    let (placement, away, rows) = (access.placement(), access.sites_away(), Fragment::any_of(part));
+    let is_here = || access.holds(rows) || placement.keeps_when_idle(access.site(), rows);
+    let has_no_writer = || placement.is_sealed(rows) || placement.writers(part.1).iter().all(|it| away.contains(it));
+    !away.is_empty() && part.0 >= LayoutId::PRIVATE && has_no_writer() && !is_here()
 }
 
 /// The same for `tidemark.traced_request_ids(owner, after)`: the ids of a site that is retired or away, as far as the rows that this
