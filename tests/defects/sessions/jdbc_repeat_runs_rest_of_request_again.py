@@ -23,8 +23,10 @@ def send(name, *texts):
     sql(connection, NAMED.format(name))
     with socket.socket(fileno=os.dup(connection.fileno())) as raw, contextlib.suppress(ConnectionError):
         raw.settimeout(60)
-        for text in texts:
-            raw.sendall(query(text)), time.sleep(0.03)
+        began = time.monotonic()
+        for index, text in enumerate(texts):
+            time.sleep(0.03 * index), raw.sendall(query(text))
+        len(texts) == 1 or time.monotonic() - began < 0.2 or not_staged("the stall has outlasted the node's wait")
         raw.sendall(b"X\0\0\0\4")
         while raw.recv(4096):
             pass
