@@ -23,8 +23,8 @@ pub(crate) fn compare(kept: &Ran, run: impl FnOnce(Memo) -> Result<Ran, DiskErro
     }
     let is_finished = |ran: &Ran| !matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory));
     let Some(fresh) = run(Memo::default()).ok().filter(is_finished) else { return };
-    // The scheduler looks again for other members' tries before it commits.
-    if fresh.lookout != kept.lookout {
+    // Another site's try has arrived since. Only a write to a group must heed that, and the scheduler sees to it.
+    if fresh.lookout.uses != kept.lookout.uses {
         return;
     }
     let effects = |ran: &Ran| {

@@ -45,9 +45,8 @@ pub(crate) use self::numbering::{
     HEADROOM, Numbering, deletions_key, is_deletions_key, is_rowless_key, request_id_key,
 };
 pub(crate) use self::overlay::Overlay;
-pub(crate) use self::ran::{ChangesSchema, FirstTry, Packed, Ran};
+pub(crate) use self::ran::{ChangesSchema, FirstTry, Lookout, Packed, Ran};
 pub(crate) use self::receipts::receipt_for_restored;
-pub(crate) use self::repeats::Lookout;
 use self::rows::Rows;
 pub(crate) use self::sort_key::SortKey;
 pub(crate) use self::summary_changes::SummaryChanges;

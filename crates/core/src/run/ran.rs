@@ -10,7 +10,7 @@ use tidemark_base::{Fragment, LayoutId, OwnerId, Position, Span, Stop, Verdict};
 use tidemark_wire::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
 use tidemark_wire::schema::ChangeNumber;
 
-use super::{Lookout, Memo, Numbering, Reads, SummaryChanges, WriteSet};
+use super::{Memo, Numbering, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
 use crate::context::Context;
 use crate::site::{Frontier, Limit};
@@ -60,6 +60,17 @@ pub(crate) struct FirstTry {
     pub parts: Option<BTreeSet<(LayoutId, OwnerId)>>,
     /// Whether it ran here. One that was inherited or restored has outlived its site already.
     pub is_own: bool,
+}
+
+/// What a run under a request id has seen of [the tries at other sites](super::repeats).
+#[derive(Default)]
+pub(crate) struct Lookout {
+    /// Of the id, if the run has one. It is the same at every site, and in every release.
+    pub hash: Option<u64>,
+    /// Each of the id's keys with each group that the run writes, and the positions of the uses that were found there.
+    pub seen: Vec<(Bytes, OwnerId, Vec<Position>)>,
+    /// How many it has found anywhere.
+    pub uses: usize,
 }
 
 /// A run that can commit only if a majority of the sites agree.

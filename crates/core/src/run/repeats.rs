@@ -11,27 +11,8 @@ use tidemark_base::{
     Access, ClusterView, Fate, Fragment, Keys, LayoutId, Mode, OwnerId, Position, Provenance, SiteId, Stop, Trace,
 };
 
-use super::{FirstTry, GET_UNITS, Run, request_id_key};
+use super::{FirstTry, GET_UNITS, Lookout, Run, request_id_key};
 use crate::rules::Read;
-
-/// What a run under a request id has seen of the tries at the other members of the groups that it writes.
-#[derive(Default, PartialEq)]
-pub(crate) struct Lookout {
-    /// Of the id, if the run has one. It is the same at every site, and in every release.
-    pub hash: Option<u64>,
-    /// Each of the id's keys with each such group, and the positions of the uses that were found there.
-    seen: Vec<(Bytes, OwnerId, Vec<Position>)>,
-}
-
-impl Lookout {
-    /// Whether the run would find other uses now, among those `rows`.
-    pub fn is_outdated<'a>(&self, rows: impl Fn() -> Run<'a>) -> bool {
-        self.seen.iter().any(|(id_key, group, seen)| {
-            let uses = rows().uses_among_rows_of(*group, id_key);
-            !uses.is_ok_and(|uses| uses.iter().map(|it| &it.1.position).eq(seen))
-        })
-    }
-}
 
 impl Run<'_> {
     /// The id with this key has a `record`, which was written at `position`.
@@ -92,7 +73,16 @@ impl Run<'_> {
             }
             uses.extend(found);
         }
+        self.lookout.uses += uses.len();
         Ok(uses)
+    }
+
+    /// Whether the run that has kept this `lookout` would find other uses now.
+    pub(crate) fn has_news_for(&mut self, lookout: &Lookout) -> bool {
+        lookout.seen.iter().any(|(id_key, group, seen)| {
+            let uses = self.uses_among_rows_of(*group, id_key);
+            !uses.is_ok_and(|uses| uses.iter().map(|it| &it.1.position).eq(seen))
+        })
     }
 
     /// One in each of the group's tables that it has read whole rows of, and so waits for in any case.

@@ -86,7 +86,8 @@ impl Environment<'_> {
 
     /// Whether another member's try under the request id of a write to a group has arrived since the run looked for one.
     pub fn has_news_of_request_id(&self, ran: &crate::run::Ran) -> bool {
-        ran.lookout.is_outdated(|| rows_at(self.now, self.view, self.pending, Position::MAX))
+        !ran.lookout.seen.is_empty()
+            && rows_at(self.now, self.view, self.pending, Position::MAX).has_news_for(&ran.lookout)
     }
 
     /// Those of `peers` for which a write needs proof of contact: all but the suspended ones that it asks nothing of.
