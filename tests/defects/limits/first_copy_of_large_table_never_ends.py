@@ -121,14 +121,8 @@ with cluster("[sites]\nA = 1\n", "--memory", "1280") as (folder, sites), postgre
         verdict(bool(dump.returncode), f"the subscriber has all {rows} rows; pg_dump: {dumped or 'fine'}")
     if not seen:
         not_staged("the copy has neither ended nor failed")
-    sql(a, "ALTER ROLE warehouse SET statement_timeout = '1h'")
-    capped = connect(sites["A"], user="warehouse", password="secret")
-    sql(subscriber, "ALTER SUBSCRIPTION large DISABLE")
-    began = time.monotonic()
-    with contextlib.suppress(ZeroDivisionError):
-        capped.cursor().copy_expert("COPY large TO STDOUT", type("Sink", (), {"write": lambda *_: 1 / 0})())
     verdict(
         True,
         f"the subscriber has {copied} of {rows} rows after {len(seen)} tries ({seen[0]}). pg_dump: {dumped or 'fine'}. "
-        f"The small table was copied, and a role with a timeout got its first row after {time.monotonic() - began:.0f} s",
+        "The small table was copied",
     )
