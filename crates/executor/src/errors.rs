@@ -90,6 +90,10 @@ pub fn is_accidental(error: &SqlError) -> bool {
     error.context.is_none() && (is_for_answers || error.code == sqlstate::INTERNAL_ERROR)
 }
 
+pub fn copied_table_changed() -> SqlError {
+    SqlError::new(sqlstate::DATATYPE_MISMATCH, "the table changed while its rows were being copied")
+}
+
 /// For a prepared statement whose columns are no longer those that its client was told of.
 pub fn result_type_changed() -> SqlError {
     SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")

@@ -232,6 +232,9 @@ pub struct CopyData {
     pub options: CopyOptions,
     #[cbor(n(2), with = "adapter")]
     pub data: Bytes,
+    /// Those that it was to fill when its client began to send. They are no part of a request, which a migration may come between.
+    #[n(3)]
+    pub columns: Option<Vec<String>>,
 }
 
 pub type Digest = minicbor::bytes::ByteArray<16>;
@@ -506,6 +509,11 @@ impl Statement {
         self.parameters.iter().zip(inferred).all(|(&read, &of)| read == of || is_widened(read, of))
     }
 
+    pub fn may_rename_label(&self) -> bool {
+        self.may_change_schema()
+            && (self.starts_with(&["DO"]).is_some() || self.has_word(&["RENAME"]) && self.has_word(&["VALUE"]))
+    }
+
     /// For one that does not compile, so that only its words can tell whether it would write.
     pub fn looks_like_write(&self) -> bool {
         self.is_write()
@@ -725,7 +733,7 @@ mod tests {
     #[test]
     fn the_data_of_a_copy_is_held_once_while_its_program_is_encoded() {
         let (options, data) = (CopyOptions::of(CopyFormat::Text), Bytes::from("1\n".repeat(1000)));
-        let input = Input::Copy(Box::new(CopyData { table: "t".into(), options, data: data.clone() }));
+        let input = Input::Copy(Box::new(CopyData { table: "t".into(), options, data: data.clone(), columns: None }));
         let mut program = Program::of(Call::new(Statement::plain("INSERT INTO t VALUES ($1)"), input));
         let encoded = program.encode_and_share();
         let Input::Copy(copy) = &program.calls[0].input else { panic!("it is no longer a COPY") };

@@ -596,17 +596,17 @@ fn row_at(key: &[u8], access: &mut dyn Access) -> Result<Option<Trace>, Stop> {
 impl Fingerprint {
     /// It covers what the client asked for, but not the protocol or formats that it used, which a retry may change.
     fn of(calls: &[&Call]) -> Self {
-        Self::by(calls, |call| digest_with(call, &call.input))
+        Self::by(calls, |call| digest_with(call, &*requested(call)))
     }
 
     fn as_sent(calls: &[&Call]) -> Option<Self> {
         let of_one =
-            |call: &&Call| call.sent.map_or_else(|| digest_with(call, &call.input), |it| digest_with(call, &it));
+            |call: &&Call| call.sent.map_or_else(|| digest_with(call, &*requested(call)), |it| digest_with(call, &it));
         calls.iter().any(|call| call.sent.is_some()).then(|| Self::by(calls, of_one))
     }
 
     fn across_types(calls: &[&Call]) -> Option<Self> {
-        let of_one = |call: &&Call| digest_with(call, plain_input(call).as_ref().unwrap_or(&call.input));
+        let of_one = |call: &&Call| digest_with(call, plain_input(call).as_ref().unwrap_or(&requested(call)));
         calls.iter().any(|call| plain_input(call).is_some()).then(|| Self::by(calls, of_one))
     }
 
@@ -644,6 +644,16 @@ impl Signature {
 fn rollbacks_of(in_force: impl Iterator<Item = bool>) -> Option<Digest> {
     let undone = Vec::from_iter(in_force.enumerate().filter(|(_, is_in_force)| !is_in_force).map(|it| it.0));
     (!undone.is_empty()).then(|| digest(&undone))
+}
+
+/// Its input, as far as the client has given it.
+fn requested(call: &Call) -> std::borrow::Cow<'_, Input> {
+    match &call.input {
+        Input::Copy(copy) => {
+            std::borrow::Cow::Owned(Input::Copy(Box::new(crate::CopyData { columns: None, ..(**copy).clone() })))
+        }
+        other => std::borrow::Cow::Borrowed(other),
+    }
 }
 
 fn digest_with(call: &Call, input: &impl Encodable) -> Digest {

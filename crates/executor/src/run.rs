@@ -422,6 +422,11 @@ impl Run<'_> {
         match &call.input {
             Input::Parameters(values) => self.engine.execute_portal(text, types, values, caller, context, access),
             Input::Copy(copy) => {
+                if let Some(columns) = &copy.columns
+                    && self.engine.describe(text, types, access)?.copied_columns != *columns
+                {
+                    return Err(errors::copied_table_changed().into());
+                }
                 let mut bad_row = None;
                 let is_binary = copy.options.format == tidemark_sql::CopyFormat::Binary;
                 let sent = Vec::from_iter(types.iter().map(|of| of.as_sent(is_binary)));

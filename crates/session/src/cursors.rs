@@ -34,6 +34,8 @@ pub enum Change {
     Sequence,
     /// DDL, or another `search_path`.
     Names,
+    /// `RENAME VALUE`.
+    Labels,
     /// Of any setting.
     Setting,
     /// Of `TimeZone` or `IntervalStyle`.
@@ -41,13 +43,14 @@ pub enum Change {
 }
 
 impl Change {
-    pub const ALL: [Self; 5] = [Self::Write, Self::Sequence, Self::Names, Self::Setting, Self::Format];
+    pub const ALL: [Self; 6] = [Self::Write, Self::Sequence, Self::Names, Self::Labels, Self::Setting, Self::Format];
 
     pub fn shows_in(self, query: &Description) -> bool {
         match self {
             Self::Write => query.sees_later_writes,
             Self::Sequence => query.reads_sequences,
             Self::Names => query.looks_up_names,
+            Self::Labels => query.uses_own_types,
             Self::Setting => query.reads_settings,
             Self::Format => query.assumes_formats,
         }

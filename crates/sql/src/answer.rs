@@ -36,6 +36,8 @@ pub struct Description {
     pub reads_sequences: bool,
     /// Whether it calls a user's function, or one that reads the schema. In PostgreSQL those find what a name means at each row.
     pub looks_up_names: bool,
+    /// Whether its plan depends on a type of a user's.
+    pub uses_own_types: bool,
     /// Whether it is right only in UTC, or in the default `IntervalStyle`.
     pub assumes_formats: bool,
     /// The tables in its own `FROM` clauses and those of its views, each with the serial behind its OID.

@@ -396,6 +396,7 @@ impl Engine {
                 && routines.iter().any(|(it, links)| it.volatile && (reads(it) || !links.is_empty()));
             description.reads_sequences = unit.reads_sequences;
             description.looks_up_names = unit.looks_up_names || !routines.is_empty();
+            description.uses_own_types = dependencies.all().iter().any(Dependency::is_on_type);
             description.assumes_formats = unit.assumes.time_zone || unit.assumes.interval_style;
             let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks || unit.signals;
             let reads_more = !unit.requirements.is_empty() || !routines.is_empty() || unit.reads_feed_or_draw;

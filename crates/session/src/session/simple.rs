@@ -97,7 +97,8 @@ impl<H: Host> Session<H> {
         self.replies.flush(&mut self.runner.host).await?;
 
         let data = self.receive_copy_data(options.encoding.take()).await?.into();
-        let input = Input::Copy(Box::new(CopyData { table: table.to_owned(), options, data }));
+        let columns = Some(description.copied_columns.clone());
+        let input = Input::Copy(Box::new(CopyData { table: table.to_owned(), options, data, columns }));
         let statement =
             Arc::new(Statement { text: insert.to_owned(), parameters, results: None, declared: Some(Vec::new()) });
         Ok(self.add_call(Call::new(statement, input), Style::CopyIn)?)

@@ -76,6 +76,10 @@ impl<H: Host> Session<H> {
             }
             _ => return Ok(None),
         };
+        // JDBC is told other sizes of the columns, and keeps them.
+        if is_described && self.settings.is_jdbc() {
+            return Ok(None);
+        }
         let columns = description.columns.as_deref();
         let (Ok(sent_as), Ok(formats)) = (
             formats(&bind.parameter_codes, bind.parameters.len(), "parameter"),

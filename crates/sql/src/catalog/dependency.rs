@@ -105,6 +105,10 @@ impl Dependency {
         Ok(true)
     }
 
+    pub fn is_on_type(&self) -> bool {
+        matches!(self, Self::Entry { key, value: Some(_), .. } if key.starts_with(&Fragment::SCHEMA.key(&[super::TYPE])))
+    }
+
     /// Whether it was written by the transaction that read it.
     pub fn is_uncommitted(&self) -> bool {
         matches!(self, Self::Entry { is_uncommitted: true, .. })

@@ -22,12 +22,14 @@ impl fmt::Display for RequestId {
     }
 }
 
-/// `select` has fewer than nine parameters, and no other dollar sign.
-pub fn add_to(select: &str) -> String {
-    let columns = select.strip_prefix("SELECT ").expect("a whole transaction is one SELECT");
+/// The `statement` is a SELECT, or a write that returns nothing. It has fewer than nine parameters, and no other dollar sign.
+pub fn add_to(statement: &str) -> String {
     let shifted =
-        (1..9).rev().fold(columns.to_owned(), |text, at| text.replace(&format!("${at}"), &format!("${}", at + 1)));
-    format!("SELECT tidemark.request_id($1), {shifted}")
+        (1..9).rev().fold(statement.to_owned(), |text, at| text.replace(&format!("${at}"), &format!("${}", at + 1)));
+    match shifted.strip_prefix("SELECT ") {
+        Some(columns) => format!("SELECT tidemark.request_id($1), {columns}"),
+        None => format!("{} RETURNING tidemark.request_id($1);", shifted.trim_end_matches(';')),
+    }
 }
 
 #[cfg(test)]
