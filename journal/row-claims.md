@@ -37,6 +37,7 @@ which is the whole argument for safety.
 ## What is left
 
 A write does not wait for a claim, and a plain `FOR UPDATE` takes none. Either would put a read or a commit on the path of bookings that use no queue.
+Instead [only one of them commits](ended-locks.md).
 Claims are each site's own, so a group's members do not see each other's. In the group's own fragment they would, for a round trip each, but changes of placement would have to fill that.
 
 ## Speed

@@ -400,6 +400,8 @@ pub struct Verdict {
     pub has_lost: bool,
     /// Whether its client has named counters, and so expects the summaries that it has read to be promised.
     pub has_counters: bool,
+    /// Those that end if it commits. It must not if one that conflicts has ended in a commit while it had them.
+    pub locks: Vec<crate::RowLock>,
     pub answer: Bytes,
 }
 

@@ -1,6 +1,6 @@
-//! What the leader's run of a program does about [claims on rows](tidemark_sql::claims), once its calls have run.
+//! What the leader's run of a program does about [claims](tidemark_sql::claims) and other locks on rows, once its calls have run.
 
-use tidemark_base::{Access, Stop};
+use tidemark_base::{Access, Format, LockKind, RowLock, Stop};
 use tidemark_sql::Error;
 use tidemark_sql::claims::{self, Claiming, Taken, Upkeep};
 
@@ -52,6 +52,34 @@ pub(crate) fn end(program: &Program, access: &mut dyn Access) -> Result<(), Erro
     program.calls.iter().filter_map(|call| call.taken.as_ref()).for_each(|taken| all.merge(taken));
     claims::end(program.seed, &kept, access)?;
     Upkeep::Release(program.seed, all.split_off_others(&kept), None).apply(access)
+}
+
+/// For a program that commits, and `has_effects` or not. Leaves in `locks` those that its leader must judge, and ends the claims that they beat.
+#[inline]
+pub(crate) fn end_locks(
+    program: &Program,
+    locks: &mut Vec<(u64, RowLock)>,
+    has_effects: bool,
+    access: &mut dyn Access,
+) -> Result<(), Error> {
+    if locks.is_empty() {
+        return Ok(());
+    }
+    // One that comes in one piece and changes nothing has guarded nothing, and should not make a holder fail.
+    let has_guarded = has_effects || program.calls.iter().any(|call| call.locked_at.is_some());
+    let (in_force, may_refuse) = (program.calls_in_force(), access.format() >= Format::THIRTEEN);
+    locks.retain(|&(call, _)| has_guarded && in_force[call as usize]);
+    for (call, lock) in locks {
+        // `LOCK TABLE` holds up nobody, so a migration of a busy table would never win.
+        let is_migration =
+            lock.kind == LockKind::Table && program.calls.iter().any(|it| it.statement.may_change_schema());
+        lock.since = program.calls[*call as usize].locked_at.filter(|_| may_refuse && !is_migration);
+        lock.holder = program.seed;
+        if lock.kind == LockKind::Plain && !lock.is_of_table() {
+            claims::displace(program.seed, &lock.key, lock.strength, access)?;
+        }
+    }
+    Ok(())
 }
 
 /// For a program that stays open. If its new answers have taken rows, their claims become the run's only writes.

@@ -142,7 +142,13 @@ impl Executor for SqlExecutor {
         access.spend(u32::try_from(program.len() / DECODED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let Some(program) = Program::from_bytes(program) else {
             let report = Report::failed(errors::internal("the leader cannot read this node's program"));
-            return Ok(Verdict { commit: false, has_lost: false, has_counters: false, answer: encode(&report) });
+            return Ok(Verdict {
+                commit: false,
+                has_lost: false,
+                has_counters: false,
+                locks: Vec::new(),
+                answer: encode(&report),
+            });
         };
         let report = self.run_once(&program, access)?;
         if let Some(audit) = self.audit.as_ref().filter(|_| program.commit && matches!(report.end, End::Done)) {
@@ -158,6 +164,7 @@ impl Executor for SqlExecutor {
                 .last()
                 .is_some_and(|call| changed(call.settings.as_deref(), COUNTERS).is_some()),
             answer: encode(&report),
+            locks: report.locks.into_iter().map(|(_, lock)| lock).collect(),
         })
     }
 
@@ -197,6 +204,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     }
     if program.commit && matches!(report.end, End::Done) {
         let has_effects = report.has_written || report.needs_leader;
+        let mut locks = std::mem::take(&mut report.locks);
         let check = || {
             if let Some(holder) = program.lock_holder {
                 match program.locks_kept_at.unwrap_or(access.client_site()) {
@@ -209,6 +217,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
             zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))?;
             crate::claims::end(program, access)?;
+            crate::claims::end_locks(program, &mut locks, has_effects, access)?;
             if notifications::are_pending(access) {
                 forwarded::admit_notifications(program, &report, access)?;
                 notifications::publish(program.seed, program.process_id, access)?;
@@ -220,6 +229,9 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             run.engine.end_transaction(&mut Guard::new(access, call, run.rights, false).in_room(program.room()))
         };
         report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
+        if matches!(report.end, End::Done) {
+            report.locks = locks;
+        }
     }
     Ok(report)
 }

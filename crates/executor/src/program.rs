@@ -122,6 +122,9 @@ pub struct Call {
     /// The rows that it has taken with `SKIP LOCKED` or `NOWAIT`. From format 12 on.
     #[cbor(n(21), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
+    /// Where its answer was computed, if it has locked rows. An earlier release skips this.
+    #[n(25)]
+    pub locked_at: Option<tidemark_base::Position>,
     /// Set if its answer need hold no longer, under `tidemark.lookups_may_lapse`. It runs no more. From format 12 on.
     #[n(22)]
     pub has_lapsed: Option<()>,
@@ -279,6 +282,9 @@ pub struct Report {
     /// [`Self::needs_leader`], for the session of a program that stays open.
     #[n(26)]
     pub has_notified: Option<()>,
+    /// What the calls of a run that is to commit have locked, each with the number of its call.
+    #[cbor(skip)]
+    pub locks: Vec<(u64, tidemark_base::RowLock)>,
     /// Whether the run has written its claims, and nothing else.
     #[cbor(skip)]
     pub has_claimed: bool,
@@ -378,6 +384,9 @@ pub struct Answer {
     /// Set if it has changed the schema, roles or the definition of a temporary table.
     #[n(20)]
     pub has_defined: Option<()>,
+    /// For [`Call::locked_at`]. A run that commits has no use for it.
+    #[n(21)]
+    pub has_locked: Option<()>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -575,6 +584,7 @@ impl Call {
             read_only: false,
             delay_micros: 0,
             waited_until: None,
+            locked_at: None,
             rows_max: None,
             allows_other_columns: false,
             seen: None,
@@ -651,6 +661,7 @@ impl Report {
             misplacement: None,
             has_notified: None,
             has_tried_to_write: false,
+            locks: Vec::new(),
             has_claimed: false,
             needs_leader: false,
             has_written: false,

@@ -112,7 +112,7 @@ impl Run<'_> {
                 Next::End(report) => return Ok(*report),
             }
         }
-        let Tally { mut answers, mut shortfalls, asides, .. } = tally;
+        let Tally { mut answers, mut shortfalls, asides, draws, .. } = tally;
         if shortfalls.is_empty() && !program.commit {
             shortfalls = asides;
         }
@@ -126,6 +126,7 @@ impl Run<'_> {
         let needs_leader = self.finish(program, from, written.has_rows, access)?;
         Ok(Report {
             large_writes: written.large,
+            locks: if program.commit { draws.row_locks.all } else { Vec::new() },
             needs_leader,
             has_written: written.has_any,
             has_tried_to_write,
@@ -349,7 +350,7 @@ impl Run<'_> {
         if !is_fit {
             return Err(errors::parameter_types_changed().into());
         }
-        let caller = Caller { plan, ..caller };
+        let (may_be_replayed, caller) = (caller.may_be_replayed, Caller { plan, ..caller });
         let tidemark_sql::Answer {
             description,
             rows,
@@ -394,6 +395,7 @@ impl Run<'_> {
             may_be_verbatim: self.is_on_snapshot,
             rows_written: None,
             has_defined: None,
+            has_locked: (may_be_replayed && draws.row_locks.has_any_of(call_number)).then_some(()),
             guesses: None,
             taken: draws.claiming.take_taken(),
             locks_rows,

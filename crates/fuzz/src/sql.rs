@@ -27,7 +27,13 @@ struct Loader;
 impl Executor for Loader {
     fn run(&self, _: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop> {
         match run(&Engine::new(), SCHEMA, access) {
-            Ok(_) => Ok(Verdict { commit: true, has_lost: false, has_counters: false, answer: Bytes::new() }),
+            Ok(_) => Ok(Verdict {
+                commit: true,
+                has_lost: false,
+                has_counters: false,
+                locks: Vec::new(),
+                answer: Bytes::new(),
+            }),
             Err(Error::Stop(stop)) => Err(stop),
             Err(Error::Sql(error)) => panic!("the schema is refused: {error:?}"),
         }

@@ -64,6 +64,11 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
             SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, message)
                 .with_hint("Its cluster file has another [accepts_writes] than this site's. Run `tidemark apply`.")
         }
+        Refusal::LockLost => SqlError::new(sqlstate::SERIALIZATION_FAILURE, "this transaction has lost a lock")
+            .with_detail(
+                "Another has committed with a conflicting lock meanwhile, or the site's leader can no longer tell.",
+            )
+            .with_hint("Retry the transaction."),
         Refusal::TimedOut => timed_out(),
         Refusal::InTheWay => SqlError::new(
             sqlstate::QUERY_CANCELED,
@@ -106,6 +111,10 @@ fn are(sites: &[SiteId], placement: &Placement) -> String {
         [only] => format!("site {only} is"),
         names => format!("sites {} are", names.join(", ")),
     }
+}
+
+pub fn lock_timed_out() -> SqlError {
+    SqlError::new(sqlstate::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
 }
 
 pub fn timed_out() -> SqlError {

@@ -383,8 +383,7 @@ impl<H: Host> Runner<H> {
                         return Ok(None);
                     }
                     if lock_timeout.is_some_and(|most| self.host.now().since(began) >= most) {
-                        let message = "canceling statement due to lock timeout";
-                        return Err(SqlError::new(sqlstate::LOCK_NOT_AVAILABLE, message));
+                        return Err(errors::lock_timed_out());
                     }
                 }
                 Outcome::Refused(refusal) if let Some(site) = self.locks.kept_at => {

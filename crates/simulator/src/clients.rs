@@ -214,7 +214,8 @@ impl Simulation {
             Refusal::Stopped(
                 Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::Retired | Stop::TooLarge,
             )
-            | Refusal::NotAccepted => Path::RefusedStopped,
+            | Refusal::NotAccepted
+            | Refusal::LockLost => Path::RefusedStopped,
             Refusal::Stopped(stop) => {
                 return Err(Violation::new(Concern::Contract, format!("a client was refused with {stop:?}")));
             }

@@ -316,7 +316,7 @@ impl Program {
         if self.leaves_receipt() {
             access.put(receipt_key(access.placement().owner_of(access.site()), self.id), answer.clone())?;
         }
-        Ok(Verdict { commit: !self.fails(), has_lost: false, has_counters: false, answer })
+        Ok(Verdict { commit: !self.fails(), has_lost: false, has_counters: false, locks: Vec::new(), answer })
     }
 
     pub fn leaves_receipt(&self) -> bool {

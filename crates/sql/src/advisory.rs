@@ -40,7 +40,8 @@ pub struct Lock {
 /// For each mode of `LOCK TABLE` from 1 on, a bit for each that it keeps out. The weakest is the lowest bit.
 const TABLE_CONFLICTS: [u8; 8] =
     [0b1000_0000, 0b1100_0000, 0b1111_0000, 0b1111_1000, 0b1110_1100, 0b1111_1100, 0b1111_1110, 0b1111_1111];
-/// The mode that PostgreSQL takes for a write.
+/// The modes that PostgreSQL takes for a `FOR UPDATE`, and for a write.
+const ROW_SHARE: u8 = 2;
 const ROW_EXCLUSIVE: u8 = 3;
 
 /// What a statement asks of its session.
@@ -162,7 +163,15 @@ impl LockCall {
     }
 
     pub fn locks_out_writers(self) -> bool {
-        matches!(self, Self::Take { lock, .. } if lock.excludes(Lock { table_mode: Some(ROW_EXCLUSIVE), ..lock }))
+        self.locks_out(ROW_EXCLUSIVE)
+    }
+
+    pub(crate) fn locks_out_lockers(self) -> bool {
+        self.locks_out(ROW_SHARE)
+    }
+
+    fn locks_out(self, mode: u8) -> bool {
+        matches!(self, Self::Take { lock, .. } if lock.excludes(Lock { table_mode: Some(mode), ..lock }))
     }
 
     pub(crate) fn returns_void(self) -> bool {

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
+pub use tidemark_base::Strength;
 use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, TableId, encoding};
 
 use crate::catalog;
@@ -25,20 +26,6 @@ const LEASE: u8 = b'l';
 const PAGE_ROWS: usize = 512;
 /// The [footprint](Taken::footprint) of the rows for one transaction of [`Upkeep`]. A block's statements may claim more than one could end.
 pub const UPKEEP_BYTES_MAX: usize = 1 << 20;
-
-/// In PostgreSQL's order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-#[cbor(index_only)]
-pub enum Strength {
-    #[n(0)]
-    KeyShare,
-    #[n(1)]
-    Share,
-    #[n(2)]
-    NoKeyUpdate,
-    #[n(3)]
-    Update,
-}
 
 /// What a query does with a row that another transaction has claimed. The later one wins, if its clauses disagree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,12 +75,6 @@ pub struct Claimant {
 
 /// The value of a claim's row. This is a disk format.
 type Holders = BTreeMap<u64, Strength>;
-
-impl Strength {
-    fn excludes(self, other: Self) -> bool {
-        self as u8 + other as u8 >= Self::Update as u8
-    }
-}
 
 impl Taken {
     pub fn is_empty(&self) -> bool {
@@ -235,6 +216,20 @@ pub fn end(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result {
     if release(claimant, rows, access)? { Ok(()) } else { Err(claim_lost().into()) }
 }
 
+/// For a transaction that commits with a plain lock on `row`: ends the claims that conflict, so that those cannot commit too. Its leader
+/// [remembers](tidemark_base::Verdict::locks) that as well, but a claim may outlast that memory.
+pub fn displace(winner: u64, row: &[u8], strength: Strength, access: &mut dyn Access) -> Result {
+    let key = claim_key(row, access);
+    // A read would tie each transaction that locks a row to the lane of the claims.
+    if access.peek(&key)?.is_none() {
+        return Ok(());
+    }
+    let rows = Taken([(row.to_vec().into(), strength)].into());
+    let mut losers =
+        holders(&key, access)?.into_iter().filter(|&(holder, held)| holder != winner && held.excludes(strength));
+    losers.try_for_each(|(holder, _)| release(holder, &rows, access).map(drop))
+}
+
 /// All that have a claim or a lease.
 pub fn claimants(access: &mut dyn Access) -> Result<BTreeMap<u64, Claimant>> {
     let mut all = BTreeMap::<u64, Claimant>::new();
@@ -302,7 +297,7 @@ fn footprint(key: &ByteVec) -> usize {
 
 fn claim_lost() -> SqlError {
     fail(sqlstate::SERIALIZATION_FAILURE, "this transaction has lost its claim on a row")
-        .with_detail("Its node was out of touch with the site's leader for too long, so others could take the row.")
+        .with_detail("Its node was out of touch with the site's leader for too long, or another has committed with a plain lock on the row.")
         .with_hint("Retry the transaction.")
 }
 

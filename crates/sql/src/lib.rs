@@ -39,6 +39,7 @@ pub mod outline;
 mod plan;
 pub mod replication;
 mod role;
+pub mod row_locks;
 mod run;
 mod sampling;
 mod scope;

@@ -323,4 +323,7 @@ pub enum Refusal {
     /// It was forwarded to a site that takes no writes from its own (`42501`). It is never in a log.
     #[n(30)]
     NotAccepted,
+    /// Another may have committed with a lock that conflicts with one of its own (`40001`). From format 13 on.
+    #[n(40)]
+    LockLost,
 }

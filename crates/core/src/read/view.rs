@@ -119,7 +119,7 @@ impl View {
                 self.wanted_rows
                     .note_wanted_elsewhere(std::slice::from_ref(key), now + self.context.tuning.leases.contended_for);
             }
-            are_free &= claim.add(now, key, newest, newest.tick > long_ago);
+            are_free &= claim.add(now, key, [newest, at], newest.tick > long_ago);
             are_free &= newest <= at && !self.hears_late_of(Fragment::of(key));
         }
         are_free

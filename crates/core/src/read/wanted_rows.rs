@@ -67,8 +67,8 @@ impl RowClaim {
         Self { table, keys: Vec::new(), committed: Position::MIN }
     }
 
-    /// Adds `key`, and says whether it is free. `newest` is where it was last written.
-    pub(super) fn add(&mut self, now: Moment, key: &Bytes, newest: Position, is_recent: bool) -> bool {
+    /// Adds `key`, and says whether it is free. `newest` is where it was last written, and `read_at` where the block has read it.
+    pub(super) fn add(&mut self, now: Moment, key: &Bytes, [newest, read_at]: [Position; 2], is_recent: bool) -> bool {
         let mut rows = self.table.lock();
         let row = row(&mut rows, key);
         row.blocks += 1;
@@ -77,7 +77,9 @@ impl RowClaim {
             Some((_, granted_at)) => newest > granted_at,
             None => !is_recent || newest == row.committed,
         };
-        row.blocks == 1 && now >= row.wanted_elsewhere_until && is_quiet
+        // Its lock counts from its snapshot, so it would lose to one that has had the row since, even if that has not changed it.
+        let has_had_other = row.committed > read_at || row.granted_elsewhere.is_some_and(|(_, at)| at > read_at);
+        row.blocks == 1 && now >= row.wanted_elsewhere_until && is_quiet && !has_had_other
     }
 
     pub(super) fn contains(&self, key: &Bytes) -> bool {

@@ -92,6 +92,11 @@ pub(crate) struct Packed {
 }
 
 impl Ran {
+    /// See [`Verdict::locks`].
+    pub fn locks(&self) -> &[tidemark_base::RowLock] {
+        self.result.as_ref().map_or(&[], |verdict| &verdict.locks)
+    }
+
     /// Applies the read rule to a run at `at`.
     pub fn check_reads(&mut self, context: &Context, frontier: &Frontier, at: Position) {
         self.limit = self.reads.limit(context, frontier, at);

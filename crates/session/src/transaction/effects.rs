@@ -18,6 +18,13 @@ impl Transaction {
         self.has_written |= self.locks_out_writers();
     }
 
+    /// For `answers` to the unanswered calls, which were computed at this `position`.
+    pub(super) fn note_locks(&mut self, answers: &[Answer], position: tidemark_base::Position) {
+        for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
+            call.locked_at = answer.has_locked.map(|()| position);
+        }
+    }
+
     /// Whether an unanswered call has a `LOCK TABLE` that should keep writers out. None waits for it, so COMMIT must check the reads.
     fn locks_out_writers(&self) -> bool {
         let mut made = self.unanswered().iter().flat_map(|call| &call.supply).flat_map(|supply| &supply.locks);

@@ -564,6 +564,12 @@ impl Transaction {
         }
     }
 
+    /// The `lock_timeout` that the call with this index was sent under.
+    fn lock_timeout(&self, index: usize) -> Option<Duration> {
+        let setting = changed(self.program.calls.get(index)?.settings.as_deref(), "lock_timeout")?;
+        tidemark_sql::setting::parse_duration("lock_timeout", setting).ok().filter(|timeout| !timeout.is_zero())
+    }
+
     /// Whether it has failed to take an advisory lock for the call with this index.
     fn lacks_lock(&self, index: usize) -> bool {
         let mut made = self.program.calls.get(index).into_iter().flat_map(|call| &call.supply).flat_map(|it| &it.locks);

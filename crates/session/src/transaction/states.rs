@@ -254,6 +254,13 @@ impl Queueing {
         self.run.as_ref().filter(|_| !self.is_for_next_transaction() && !has_deferred).map(|run| run.receipt.position)
     }
 
+    /// The `lock_timeout` of the first statement that waits here for the rows of its `FOR UPDATE`.
+    pub fn lock_timeout(&self) -> Option<Duration> {
+        let answers = &self.run.as_ref().filter(|_| !self.is_for_next_transaction())?.report.answers;
+        let index = answers.iter().position(|answer| !answer.notes.for_update.is_empty())?;
+        self.execution.transaction.lock_timeout(self.execution.transaction.answered + index)
+    }
+
     /// Whether it is the read of a compare-and-set, whose write will use the place.
     pub fn is_for_next_transaction(&self) -> bool {
         self.execution.ending == Ending::Commit
@@ -566,6 +573,7 @@ impl Execution {
         let Report { mut answers, end, last_values, unused_locks, guesses, taken, only_begins_alike, .. } = report;
         let is_unlike_first = self.ends_unlike_first();
         let transaction = &mut *self.transaction;
+        transaction.note_locks(&answers, receipt.position);
         let mut max_lag = transaction.demands.read.freshness.max_lag;
         if let End::Repeat(_, Some(lag_micros)) = end {
             receipt.lag = Duration::from_micros(lag_micros);

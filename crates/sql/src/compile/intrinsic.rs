@@ -122,7 +122,8 @@ impl Compiler<'_> {
         let table = self.catalog.existing_table(name)?;
         self.require(Privilege::Update, &table);
         (self.unit.calls_advisory_locks, self.volatile_calls) = (true, self.volatile_calls + 1);
-        let operation = Operation::LockTable(LockCall::for_table(mode.parse().expect("it is from 1 to 8"), *waits));
+        let operation =
+            Operation::LockTable(LockCall::for_table(mode.parse().expect("it is from 1 to 8"), *waits), table.id);
         let arguments = [Value::Int(table.oid_serial().into()), Value::text(&name.name)].map(Expr::Constant).into();
         let intrinsic = Intrinsic { operation, sequence: None, arguments, is_for_identity: false };
         Ok(Typed::boolean(Expr::Intrinsic(Box::new(intrinsic))))

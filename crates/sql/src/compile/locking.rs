@@ -26,8 +26,8 @@ pub struct Keys {
     claimed: Vec<Claimed>,
 }
 
-/// The first slot of a table's row, and how that is claimed.
-type Claimed = (Slot, Strength, IfClaimed);
+/// The first slot of a table's row, and how that is locked.
+type Claimed = (Slot, Strength, Option<IfClaimed>);
 
 #[derive(Clone)]
 struct Key {
@@ -42,9 +42,8 @@ impl Keys {
     /// For the `locked` tables of the relation with this `name`. As in PostgreSQL, the strongest of its clauses counts.
     pub fn note_claimed(&mut self, locking: &Locking, name: &String, locked: &[(Slot, TableId)]) {
         let clauses = locking.clauses.iter().filter(|(tables, ..)| tables.is_empty() || tables.contains(name));
-        if let Some((strength, if_claimed)) =
-            clauses.clone().map(|it| it.1).max().zip(clauses.flat_map(|it| it.2).max())
-        {
+        if let Some(strength) = clauses.clone().map(|it| it.1).max() {
+            let if_claimed = clauses.flat_map(|it| it.2).max();
             let shared = locked.iter().filter(|(_, table)| !table.is_temporary());
             self.claimed.extend(shared.map(|&(row, _)| (row, strength, if_claimed)));
         }
@@ -52,27 +51,29 @@ impl Keys {
 }
 
 impl Compiler<'_> {
-    /// As [`Self::sources`], with the tables that the query claims rows of.
+    /// As [`Self::sources`], with the tables that the query claims or locks rows of.
     pub fn claimed_sources(&mut self, written: &tree::Select) -> Result<(Sources, Vec<Claimed>)> {
         let (first, were_wanted) = (self.keys.claimed.len(), self.keys.are_wanted);
-        if written.locking.as_ref().is_some_and(|locking| !locking.clauses.is_empty()) {
-            self.keys.are_wanted = true;
-        }
+        self.keys.are_wanted |= written.locking.is_some();
         let sources = self.sources(written.from.as_ref(), written.locking.as_ref());
         self.keys.are_wanted = were_wanted;
         Ok((sources?, self.keys.claimed.split_off(first)))
     }
 
-    /// Adds their keys to `outputs`.
+    /// Adds their keys to `outputs`. Returns the claims, and the plain locks.
     pub fn claims(
         &mut self,
         claimed: Vec<Claimed>,
         relations: &[Relation],
         outputs: &mut Vec<Expr>,
-    ) -> Result<Vec<Claim>> {
+    ) -> Result<(Vec<Claim>, Vec<Claim>)> {
         let (keys, mut claims) = (if claimed.is_empty() { vec![] } else { self.keys_in(relations) }, Vec::new());
         for (row, strength, if_claimed) in claimed {
-            let key = keys.iter().find(|key| key.row == row).ok_or_else(|| {
+            let key = keys.iter().find(|key| key.row == row);
+            if key.is_none() && if_claimed.is_none() {
+                continue;
+            }
+            let key = key.ok_or_else(|| {
                 let what = "SKIP LOCKED or NOWAIT on a view or a subquery whose rows are not simply its tables'";
                 unsupported(
                     what,
@@ -82,7 +83,7 @@ impl Compiler<'_> {
             let first_output = outputs.len();
             claims.push(Claim { table: self.output_key(key, outputs).table, first_output, strength, if_claimed });
         }
-        Ok(claims)
+        Ok(claims.into_iter().partition(|claim| claim.if_claimed.is_some()))
     }
 
     /// Adds to `outputs` the keys of the `locked` tables, as far as a query's own `relations` have them.

@@ -129,16 +129,12 @@ impl Compiler<'_> {
         if outside.takes_keys && !groups && !written.distinct && distinct_on.is_empty() && expansion.is_none() {
             self.pass_keys_up(&relations, &mut outputs.exprs);
         }
+        let (claims, plain_locks) = self.claims(claimed, &relations, &mut outputs.exprs)?;
+        let grouping = Grouping { keys, grouping_sets, sets: key_sets, aggregates, having, ends: vec![] };
         let mut select = Select {
-            claims: self.claims(claimed, &relations, &mut outputs.exprs)?,
-            grouping: groups.then_some(Grouping {
-                keys,
-                grouping_sets,
-                sets: key_sets,
-                aggregates,
-                having,
-                ends: vec![],
-            }),
+            claims,
+            plain_locks,
+            grouping: groups.then_some(grouping),
             expansion,
             for_update: written.locking.is_some(),
             locks,
@@ -155,7 +151,7 @@ impl Compiler<'_> {
             offset,
             ..Select::all_of(Source::Unplanned(Box::new(sources)), 0..0)
         };
-        if outside.is_exists && !select.distinct && select.claims.is_empty() {
+        if outside.is_exists && !select.distinct && select.claims.is_empty() && select.plain_locks.is_empty() {
             (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
             select.locks = None;
         }

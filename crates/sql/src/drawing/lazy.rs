@@ -11,6 +11,7 @@ use super::Drawn;
 pub struct Draws {
     drawn: Option<Box<Drawn>>,
     pub claiming: crate::claims::Claiming,
+    pub row_locks: crate::row_locks::RowLocks,
 }
 
 impl Draws {

@@ -125,7 +125,7 @@ pub enum Operation {
     /// The arguments give its key.
     Lock(crate::advisory::LockCall),
     /// The arguments give the table's serial and its name.
-    LockTable(crate::advisory::LockCall),
+    LockTable(crate::advisory::LockCall, tidemark_base::TableId),
     /// The arguments give the channel and the payload.
     Notify {
         is_statement: bool,

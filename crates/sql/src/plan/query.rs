@@ -36,6 +36,8 @@ pub struct Select {
     pub locks: Option<Box<Locks>>,
     /// The tables that it locks with `SKIP LOCKED` or `NOWAIT`.
     pub claims: Vec<Claim>,
+    /// Those that it locks without either.
+    pub plain_locks: Vec<Claim>,
     pub grouping: Option<Grouping>,
     pub expansion: Option<Box<Expansion>>,
     /// The first `width` are the result. The rest are only for sorting.
@@ -81,6 +83,7 @@ impl Select {
             for_update: false,
             locks: None,
             claims: vec![],
+            plain_locks: vec![],
             grouping: None,
             expansion: None,
             late: None,
@@ -114,14 +117,14 @@ impl Select {
     }
 }
 
-/// One table of which a query [claims](crate::claims) a row for each of its own.
+/// One table of which a query [claims](crate::claims) or locks a row for each of its own.
 #[derive(Clone)]
 pub struct Claim {
     pub table: Arc<Table>,
     /// Where the columns of its key begin among the query's outputs.
     pub first_output: usize,
     pub strength: crate::claims::Strength,
-    pub if_claimed: crate::claims::IfClaimed,
+    pub if_claimed: Option<crate::claims::IfClaimed>,
 }
 
 /// Which stored rows a query locks for each row of its result.

@@ -30,7 +30,7 @@ pub fn is_by_key(plan: &Plan) -> bool {
         guard: None, filter: None, keeps_snapshot: false, hides_rows: false, for_update: false, locks: None, grouping: None,
         expansion: None, late: None, distinct: false, leading: None, offset: None,
         outputs, width, sort, limit, memos, reaches, claims,
-        source: _, row: _, first_slot: _, picks_among_ties: _, distinct_on: _, presorted: _, direction: _, stops_early: _, outline: _,
+        source: _, row: _, first_slot: _, plain_locks: _, picks_among_ties: _, distinct_on: _, presorted: _, direction: _, stops_early: _, outline: _,
     } = select else { return false };
     #[rustfmt::skip]
     let Scan {

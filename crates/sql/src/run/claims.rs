@@ -2,7 +2,7 @@
 //!
 //! A statement takes only rows that its site writes. See [`crate::claims`] for where it learns whether they are free.
 
-use tidemark_base::{Fragment, Stop};
+use tidemark_base::{Fragment, LockKind, Stop};
 use tidemark_value::Value;
 
 use super::expr::Values;
@@ -33,7 +33,7 @@ impl<'run> Machine<'run> {
         select: &Select,
         mut output: impl FnMut(&mut Self, usize) -> Result<Value>,
     ) -> Result<bool> {
-        for claim in select.claims.iter().filter(|claim| claim.if_claimed == IfClaimed::Skip) {
+        for claim in select.claims.iter().filter(|claim| claim.if_claimed == Some(IfClaimed::Skip)) {
             let key = self.claimed_key(claim, &mut output)?;
             if !self.is_free(claim, &key)? {
                 return Ok(true);
@@ -57,7 +57,7 @@ impl<'run> Machine<'run> {
             if !is_allowed || !self.access.placement().writers(fragment.owner).contains(&site) {
                 return Err(Stop::NotOwned(fragment).into());
             }
-            if claim.if_claimed == IfClaimed::Fail && !self.is_free(claim, &key)? {
+            if claim.if_claimed == Some(IfClaimed::Fail) && !self.is_free(claim, &key)? {
                 let message = format!("could not obtain lock on row in relation \"{}\"", claim.table.name);
                 return Err(fail(sqlstate::LOCK_NOT_AVAILABLE, message).into());
             }
@@ -72,6 +72,23 @@ impl<'run> Machine<'run> {
                 }
                 Claiming::Deciding { taken: Some(taken), .. } => taken.add(&key, claim.strength),
                 _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds what [`Self::claim_row`] has been given, and the plain locks, to the run's [locks](crate::row_locks).
+    #[inline(never)]
+    pub fn note_locks(&mut self, select: &Select, row: &[Value]) -> Result {
+        for lock in select.claims.iter().chain(&select.plain_locks) {
+            let kind = if lock.if_claimed.is_some() { LockKind::Claim } else { LockKind::Plain };
+            // Its client has asked for such rows to be shared.
+            if kind == LockKind::Plain && self.has_counters && !self.counters_of(&lock.table)?.is_empty() {
+                continue;
+            }
+            let key = self.claimed_key(lock, |_, at| Ok(row[at].clone()))?;
+            if let Some(draws) = self.draws.as_deref_mut() {
+                draws.row_locks.add(self.call_number, key.into(), lock.strength, kind);
             }
         }
         Ok(())

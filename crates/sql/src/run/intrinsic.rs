@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::Format;
+use tidemark_base::{Format, LockKind, RowLock, Strength, TableId};
 use tidemark_value::{ROW_BYTES_MAX, SqlError, Value, wire};
 
 use super::Machine;
@@ -51,8 +51,8 @@ impl<'run> Machine<'run> {
             }
             Operation::FeedCursor => return self.feed_cursor(&values[0], &values[1]),
             Operation::Lock(call) => return self.lock(call.with_key((number(0).unwrap_or_default(), number(1)))),
-            Operation::LockTable(call) => {
-                return self.lock_table(call.with_key((number(0).unwrap_or_default(), None)), text(1));
+            Operation::LockTable(call, table) => {
+                return self.lock_table(call.with_key((number(0).unwrap_or_default(), None)), table, text(1));
             }
             Operation::Notify { is_statement } => return self.notify(text(0), text(1), is_statement),
             Operation::Signal { terminates } => return self.signal(values[0].as_int().unwrap_or_default(), terminates),
@@ -111,10 +111,13 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn lock_table(&mut self, call: LockCall, name: &str) -> Result<Value> {
+    fn lock_table(&mut self, call: LockCall, table: TableId, name: &str) -> Result<Value> {
         if self.lock(call)? == Value::Bool(false) {
             let message = format!("could not obtain lock on relation \"{name}\"");
             return Err(fail(sqlstate::LOCK_NOT_AVAILABLE, message).into());
+        }
+        if let Some(draws) = self.draws.as_deref_mut().filter(|_| call.locks_out_lockers() && !table.is_temporary()) {
+            draws.row_locks.add(self.call_number, RowLock::key_of_table(table), Strength::Update, LockKind::Table);
         }
         Ok(true.into())
     }

@@ -55,6 +55,9 @@ impl<'run> Machine<'run> {
             if let Some(late) = select.late.as_ref().filter(|_| seen <= end) {
                 machine.complete(late, row)?;
             }
+            if select.for_update && seen <= end {
+                machine.note_locks(select, row)?;
+            }
             if let Some(locks) = select.locks.as_ref().filter(|_| seen <= end) {
                 machine.lock_row(select, locks, row, seen.saturating_sub(offset).max(1))?;
             }

@@ -30,6 +30,7 @@ mod replaced_plans;
 mod report_copies;
 mod request_ids;
 mod retirement;
+mod row_locks;
 mod savepoints;
 mod schema_changes;
 mod scope;

@@ -305,6 +305,10 @@ impl Leases {
             None => {
                 lease.is_respected_by(now, it)
                     && (lease.protects(ran.writes.keys())
+                        || ran
+                            .locks()
+                            .iter()
+                            .any(|lock| lease.rows.contains(&lock.key) && !lease.open_rows.contains(&lock.key))
                         || ran.ranges().iter().any(|span| lease.protects_part_of(span)))
             }
         };

@@ -7,6 +7,7 @@ mod changed_summaries;
 mod currency;
 pub(super) mod deduplicator;
 mod early;
+mod ended_locks;
 pub(super) mod environment;
 mod execution;
 mod key_hold;

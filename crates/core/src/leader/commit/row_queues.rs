@@ -1,8 +1,8 @@
 //! The queues behind `SELECT ... FOR UPDATE` and the retries of blocks: one for each row, first come first served, in this
 //! leader's memory only.
 //!
-//! They only save retries. Safety comes from the replay at COMMIT, so a place may be lost at any time, and transactions
-//! that did not ask for one never look here.
+//! They only save retries. Safety comes from the replay at COMMIT and from [`super::ended_locks`], so a place may be lost at any
+//! time, and transactions that did not ask for one never look here.
 //!
 //! A locker joins all its rows' queues at once, so lockers that ask once cannot deadlock. One that asks again may close a
 //! circle, and so may one that moves up. One of the circle then goes to the back of every queue, as it does when its place expires.

@@ -28,6 +28,7 @@ use tidemark_wire::schema::ChangeNumber;
 use super::admission::Admission;
 use super::currency::Currency;
 use super::early::lane::EarlyLane;
+use super::ended_locks::EndedLocks;
 use super::environment::Environment;
 use super::execution::Execution;
 use super::late::lane::LateLane;
@@ -62,6 +63,7 @@ pub(in crate::leader) struct Scheduler {
     early: EarlyLane,
     late: LateLane,
     row_queues: RowQueues,
+    ended_locks: EndedLocks,
     leases: Leases,
     windows: Windows,
     pub sampler: Sampler,
@@ -89,6 +91,7 @@ impl Scheduler {
             spreading: Spreading::new(context.clone()),
             schema_queue: SchemaQueue::new(context.clone(), schema),
             row_queues: RowQueues::new(context.clone()),
+            ended_locks: EndedLocks::default(),
             leases: Leases::new(context.clone()),
             windows: Windows::new(context.clone()),
             sweep_at: Moment(0),

@@ -36,14 +36,7 @@ impl Drawing {
         let (index, shortfall) = self.shortfalls.first().filter(|(_, shortfall)| !shortfall.lacks_values())?;
         let (call, Transaction { request_id, program, .. }) = (shortfall.lock?, &*self.execution.transaction);
         let request = request_id.as_ref().map(|name| RequestId::hash(name, program.identity.as_deref()));
-        Some(LockDemand { index: *index, call, timeout: self.lock_timeout(*index), request })
-    }
-
-    /// The `lock_timeout` that the call with this index was sent under.
-    fn lock_timeout(&self, index: usize) -> Option<std::time::Duration> {
-        use tidemark_sql::setting::{changed, parse_duration};
-        let settings = self.execution.transaction.program.calls.get(index)?.settings.as_deref();
-        parse_duration("lock_timeout", changed(settings, "lock_timeout")?).ok()
+        Some(LockDemand { index: *index, call, timeout: self.execution.transaction.lock_timeout(*index), request })
     }
 
     pub fn resume_after_lock(mut self, call: LockCall, result: LockResult, held: Held, now: Moment) -> State {

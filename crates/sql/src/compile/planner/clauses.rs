@@ -31,7 +31,7 @@ pub fn has_only(query: &Select, allowed: &[Clause]) -> bool {
     #[rustfmt::skip]
     let Select {
         filter, guard, grouping, expansion, distinct, distinct_on, sort, limit, offset, for_update, memos,
-        source: _, row: _, first_slot: _, keeps_snapshot: _, hides_rows: _, locks: _, claims: _, outputs: _, width: _, late: _,
+        source: _, row: _, first_slot: _, keeps_snapshot: _, hides_rows: _, locks: _, claims: _, plain_locks: _, outputs: _, width: _, late: _,
         presorted: _, leading: _, direction: _, stops_early: _, outline: _, picks_among_ties: _, reaches: _,
     } = query;
     [

@@ -216,8 +216,5 @@ fn locking(written: &[Node]) -> Checked<Option<Locking>> {
     }
     let is_for_all = clauses.iter().any(|(tables, ..)| tables.is_empty());
     let tables = clauses.iter().filter(|_| !is_for_all).flat_map(|(tables, ..)| tables).cloned().collect();
-    if clauses.iter().all(|(.., if_claimed)| if_claimed.is_none()) {
-        clauses.clear();
-    }
     Ok((!written.is_empty()).then_some(Locking { tables, clauses }))
 }

@@ -163,6 +163,9 @@ impl Scheduler {
         if it.awaits_standby && !self.spreading.has_standby() && ran.fragments_written().next().is_some() {
             return Decision::End(Outcome::Refused(Refusal::NoStandby));
         }
+        if !self.ended_locks.end(ran.locks(), position) {
+            return Decision::End(Outcome::Refused(Refusal::LockLost));
+        }
         let timeouts = &self.context.tuning.timeouts;
         // Time spent computing or in a queue has moved the deadline, but the client has waited for that too.
         let deadline = if it.has_timeout { it.deadline } else { it.deadline.min(it.arrived + timeouts.wait_max) };

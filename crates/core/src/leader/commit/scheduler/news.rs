@@ -31,6 +31,7 @@ impl Scheduler {
     pub fn taking_over(mut self, frontier: &Frontier) -> Self {
         self.spreading.take_over(frontier.clock(Lane::Early));
         self.early.fences.take_over(frontier);
+        self.ended_locks = super::EndedLocks::after(frontier.position(Lane::Early));
         self
     }
 
