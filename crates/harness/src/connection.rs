@@ -127,6 +127,12 @@ impl Connection {
         self.answer(None).await
     }
 
+    /// Runs one query string, and keeps only its first rows: up to the one with which they reach `bytes_max`. The tag counts all.
+    pub async fn query_start(&mut self, sql: &str, bytes_max: usize) -> Result<Answer, Failure> {
+        frontend::query(sql, &mut self.output)?;
+        self.answer_within(None, bytes_max).await
+    }
+
     /// Runs a `COPY ... FROM STDIN` with these rows.
     pub async fn copy_in(&mut self, sql: &str, rows: &[u8]) -> Result<Answer, Failure> {
         frontend::query(sql, &mut self.output)?;
@@ -208,12 +214,17 @@ impl Connection {
         }
     }
 
-    /// Reads up to ReadyForQuery, so that the connection stays in step even after an error.
     async fn answer(&mut self, copy: Option<&[u8]>) -> Result<Answer, Failure> {
+        self.answer_within(copy, usize::MAX).await
+    }
+
+    /// Reads up to ReadyForQuery, so that the connection stays in step even after an error.
+    async fn answer_within(&mut self, copy: Option<&[u8]>, mut room: usize) -> Result<Answer, Failure> {
         let (mut answer, mut rows, mut failure) = (Answer::default(), Vec::new(), None);
         loop {
             match self.exchange().await? {
-                Message::DataRow(body) => {
+                Message::DataRow(body) if room > 0 => {
+                    room = room.saturating_sub(body.buffer().len());
                     let text = |range| String::from_utf8_lossy(&body.buffer()[range]).into_owned();
                     rows.push(body.ranges().map(|range| Ok(range.map(text))).collect()?);
                 }

@@ -10,14 +10,16 @@ use tidemark_core::Freshness;
 use tidemark_sql::setting::{
     ASSIGNED_SCOPE, AWAIT_STANDBY, BUSY_COLUMNS, COUNTERS, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, Kind, Known,
     LOG_MIN_DURATION, LOG_STATEMENT, LOOKUPS_MAY_LAPSE, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE,
-    TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS, Travels, USE_UNACCEPTED_ROWS, ZONE_UNLIKE_UTC, changed,
-    check_free, inherited, known, logged_duration, parse_duration, show_duration, travels,
+    TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS, Travels, USE_UNACCEPTED_ROWS, WRITE_OWNERS, ZONE_UNLIKE_UTC,
+    changed, check_free, inherited, known, logged_duration, parse_duration, show_duration, travels,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, Zone, sqlstate};
 
 pub const VALUE_BYTES_MAX: usize = 1024;
+/// For the names of all the owners that a cluster file may have.
+const OWNERS_BYTES_MAX: usize = 768 << 10;
 const NAME_BYTES_MAX: usize = 256;
 const CUSTOM_SETTINGS_MAX: usize = 100;
 const INTERVAL_STYLES: [&str; 2] = ["postgres", "iso_8601"];
@@ -165,8 +167,9 @@ impl Settings {
             let message = format!("the name of a setting may have at most {NAME_BYTES_MAX} bytes");
             return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        if value.len() > VALUE_BYTES_MAX {
-            return Err(invalid(name, "...").with_detail(format!("The limit is {VALUE_BYTES_MAX} bytes.")));
+        let bytes_max = if name == WRITE_OWNERS { OWNERS_BYTES_MAX } else { VALUE_BYTES_MAX };
+        if value.len() > bytes_max {
+            return Err(invalid(name, "...").with_detail(format!("The limit is {bytes_max} bytes.")));
         }
         let given = Some(value).filter(|value| !value.is_empty());
         let timeout = || Ok(Some(parse_duration(name, value)?).filter(|timeout| !timeout.is_zero()));

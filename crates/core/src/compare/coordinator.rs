@@ -1,7 +1,7 @@
 //! Decides when a site's leader compares, and acts on what it finds.
 //!
 //! A pass in the background takes one step at a time, at the configured pace. A check, which an operator has asked for,
-//! replaces it and walks over all owners at once, without pauses.
+//! replaces it and walks over many owners at once, without pauses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +22,10 @@ const CROWDED_COST: u64 = 8;
 /// How often the members are told how far a pass has got, and reminded of a dispute or of an overdue pass.
 /// The message may be lost, or a member may restart.
 const STANDING_INTERVAL: Duration = Duration::from_secs(5);
+/// How many walks of a check run at once, and how many of those may ask the same other site, which has other holders too.
+/// A node takes only so many questions, and those that queue there for long time out.
+const WALKS_MAX: usize = 32;
+const WALKS_PER_WRITER_MAX: usize = 8;
 
 pub(super) struct Coordinator {
     pass: Option<Pass>,
@@ -83,7 +87,7 @@ impl Coordinator {
     }
 
     pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, (answer, copy_of): (Answer, Option<u8>)) {
-        for walk in self.pass.iter_mut().flat_map(|pass| &mut pass.walks) {
+        for walk in self.pass.iter_mut().flat_map(|pass| &mut pass.walks).take(WALKS_MAX) {
             walk.handle_answer(now, from, question, &answer, copy_of);
         }
     }
@@ -204,9 +208,11 @@ impl Pass {
         }))
     }
 
-    /// How many of the first walks may run.
+    /// How many of the first walks may run. One that has begun stays among them.
     fn concurrency(&self) -> usize {
-        if self.request.is_some() { self.walks.len() } else { self.walks.len().min(1) }
+        let first = &self.walks[..self.walks.len().min(if self.request.is_some() { WALKS_MAX } else { 1 })];
+        let alike_before = |at: usize| first[..at].iter().filter(|walk| walk.writer == first[at].writer).count();
+        (0..first.len()).take_while(|&at| alike_before(at) < WALKS_PER_WRITER_MAX).count()
     }
 
     fn due_at(&self, walk: &Walk) -> Moment {
@@ -236,6 +242,17 @@ impl Pass {
                 let cost = outcome.cost.max(STEP_COST_MIN) * if node.is_crowded { CROWDED_COST } else { 1 };
                 self.rest_until = node.now + Duration::from_micros(cost.saturating_mul(1_000_000) / pace);
             }
+        }
+        let running = self.concurrency();
+        let (context, not_compared) = (node.context(), &self.report.not_compared);
+        let is_given_up = |it: &NodeId| {
+            not_compared.contains(&context.placement().node_name(*it)) || not_compared.contains(context.name(it.site))
+        };
+        let ended = self.walks[..running].iter().filter(|walk| walk.has_ended());
+        let silent = Vec::from_iter(ended.flat_map(Walk::silent).filter(is_given_up));
+        if self.request.is_some() && !silent.is_empty() {
+            // Or else each batch of walks would wait in turn for a node that is down.
+            self.walks[running..].iter_mut().for_each(|walk| walk.expect_silence(&silent));
         }
         self.walks.retain(|walk| !walk.has_ended());
     }

@@ -34,7 +34,7 @@ const ROUNDS_AHEAD_MAX: usize = 3;
 pub(super) struct Walk {
     owner: OwnerId,
     /// The other site whose rows this site's are compared with, if there is one.
-    writer: Option<SiteId>,
+    pub writer: Option<SiteId>,
     /// What is left of the current fragment. `None` once the walk has ended.
     span: Option<Span>,
     /// Once the current fragment's rows are done: what is left of its feed. The end is fixed, so that writers cannot outrun the walk.
@@ -157,6 +157,15 @@ impl Walk {
 
     pub fn has_ended(&self) -> bool {
         self.span.is_none()
+    }
+
+    /// The nodes for which it has ceased to wait.
+    pub fn silent(&self) -> impl Iterator<Item = NodeId> {
+        self.unresponsive.iter().copied()
+    }
+
+    pub fn expect_silence(&mut self, nodes: &[NodeId]) {
+        self.unresponsive.extend(nodes);
     }
 
     pub fn is_asking(&self) -> bool {

@@ -499,7 +499,7 @@ impl<'run> Machine<'run> {
             self.slots[at] = self.metered(|_| match &sent {
                 Value::Text(text) if is_text => wire::read_exact_text(of, text),
                 Value::Text(text) => wire::read_text(of, text),
-                Value::Bytea(bytes) if is_text => wire::read_exact_text(of, wire::read_utf8(bytes)?),
+                Value::Bytea(bytes) if is_text => wire::read_exact_text(of, &wire::read_folded(bytes)?),
                 Value::Bytea(bytes) => wire::read_binary(of, bytes),
                 read => Ok(read.clone()),
             })?;

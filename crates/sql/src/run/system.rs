@@ -20,23 +20,18 @@ impl<'run> Machine<'run> {
             Ok(access.hold(memory.get())?)
         })?;
         let counter_column = table.computed_columns().find(|(_, how)| *how == Computed::Counter);
-        let mut copy = Vec::new();
-        for row in rows.iter() {
+        rows.each(&mut |row| {
             self.spend(row.len() / 2)?;
-            copy.clone_from(row);
             if let Some((at, _)) = counter_column
                 && let [Value::Text(schema), Value::Text(name), ..] = &row[..]
                 && let Some(sequence) = Catalog::new(self.access).sequence(&full_name(schema, name))?
                 && self.may_list_counter(&sequence)
             {
                 let counter = self.counter_in_row(&sequence)?;
-                copy[at] = if counter.is_called { counter.value.into() } else { Value::Null };
+                row[at] = if counter.is_called { counter.value.into() } else { Value::Null };
             }
-            if !offer(self, &mut copy)? {
-                break;
-            }
-        }
-        Ok(())
+            offer(self, row)
+        })
     }
 
     #[inline(never)]

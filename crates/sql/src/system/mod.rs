@@ -2,8 +2,8 @@
 //!
 //! Nothing here is stored. The first time that a statement needs one of these, the whole catalog is read through the statement's
 //! own [`Access`], and becomes the [`Objects`]. So they show the schema at the transaction's position, with its own changes,
-//! and are as serializable as any other read. The rows of each table are made once for the statement, and the ordinary
-//! engine joins, filters and sorts them.
+//! and are as serializable as any other read. The rows of each table are made once for the statement, or else at each
+//! scan if they are too many to keep, and the ordinary engine joins, filters and sorts them.
 //!
 //! - `objects` is the schema as PostgreSQL would have it: relations, constraints, routines and roles, each with an OID.
 //!   `load` makes those from our catalog. **A new kind of object is added there**, and the tables then show it.
@@ -39,46 +39,110 @@ use tidemark_value::Value;
 use crate::error::{Result, unsupported};
 use crate::run::pay;
 
-/// The most time and memory that one object or column takes, as a row of any table.
+/// The most time that one object or column takes, as a row of any table.
 const ROW_NANOSECONDS: usize = 2_000;
-const ROW_BYTES: usize = 1_500;
+/// About the memory that one object or column takes among the [`Objects`].
+const OBJECT_BYTES: usize = 128;
+/// What a statement keeps of the rows of all tables together, for its later scans.
+const KEPT_BYTES_MAX: usize = 96 << 20;
+/// So that a table with a row for each column leaves room for the others.
+const KEPT_TABLE_BYTES_MAX: usize = 32 << 20;
 
 /// What one statement has learned of the schema. No statement that uses it can change the schema meanwhile.
 pub struct Inspector {
     pub caller: Caller,
-    objects: Option<Objects>,
-    tables: Vec<(&'static SystemTable, Rc<[Vec<Value>]>)>,
+    objects: Option<Rc<Objects>>,
+    tables: Vec<(&'static SystemTable, Listing)>,
+    kept_bytes: usize,
+}
+
+/// The rows of one table.
+#[derive(Clone)]
+pub enum Listing {
+    Kept(Rc<[Vec<Value>]>),
+    /// They are too many to keep.
+    MadeAnew(&'static SystemTable, Rc<Objects>),
+}
+
+impl Listing {
+    /// Lends each row to `take`, until that says false.
+    pub fn each(&self, take: &mut dyn FnMut(&mut Vec<Value>) -> Result<bool>) -> Result {
+        let mut outcome = Ok(true);
+        let mut goes_on = |row: &mut Vec<Value>| {
+            outcome = take(row);
+            matches!(outcome, Ok(true))
+        };
+        match self {
+            Self::Kept(rows) => {
+                let mut copy = Vec::new();
+                for row in rows.iter() {
+                    copy.clone_from(row);
+                    if !goes_on(&mut copy) {
+                        break;
+                    }
+                }
+            }
+            Self::MadeAnew(table, objects) => table.each_row(objects, &mut |mut row| goes_on(&mut row)),
+        }
+        outcome.map(drop)
+    }
 }
 
 impl Inspector {
     pub fn new(caller: Caller) -> Self {
-        Self { caller, objects: None, tables: Vec::new() }
+        Self { caller, objects: None, tables: Vec::new(), kept_bytes: 0 }
     }
 
-    /// `hold` is told of the memory that is about to be taken, which stays in use as long as this does.
+    /// For one scan. `hold` is told of the memory that is taken, which stays in use as long as this does.
     pub fn rows(
         &mut self,
         table: &'static SystemTable,
         access: &mut dyn Access,
-        hold: impl FnOnce(usize, &mut dyn Access) -> Result,
-    ) -> Result<Rc<[Vec<Value>]>> {
-        if let Some((_, rows)) = self.tables.iter().find(|(known, _)| std::ptr::eq(*known, table)) {
-            return Ok(rows.clone());
+        mut hold: impl FnMut(usize, &mut dyn Access) -> Result,
+    ) -> Result<Listing> {
+        let listing = match self.tables.iter().find(|(known, _)| std::ptr::eq(*known, table)) {
+            Some((_, listing)) => listing.clone(),
+            None => {
+                let listing = self.list(table, access, &mut hold)?;
+                self.tables.push((table, listing.clone()));
+                listing
+            }
+        };
+        if let Listing::MadeAnew(_, objects) = &listing {
+            pay(access, objects.count() * ROW_NANOSECONDS)?;
         }
+        Ok(listing)
+    }
+
+    fn list(
+        &mut self,
+        table: &'static SystemTable,
+        access: &mut dyn Access,
+        hold: &mut dyn FnMut(usize, &mut dyn Access) -> Result,
+    ) -> Result<Listing> {
         if table.name == "pg_cursors" && self.caller.session.has_cursors {
             return Err(unsupported("reading pg_cursors while a cursor is open", "Keep their names yourself.").into());
         }
         if table.name == tables::replication::SLOTS {
-            let rows: Rc<[_]> = tables::replication::slots(table, access)?.into();
-            self.tables.push((table, rows.clone()));
-            return Ok(rows);
+            return Ok(Listing::Kept(tables::replication::slots(table, access)?.into()));
         }
-        let objects = self.objects(access)?;
-        hold(objects.count() * ROW_BYTES, access)?;
+        let objects = self.objects(access)?.clone();
+        if self.tables.iter().all(|(known, _)| known.name == tables::replication::SLOTS) {
+            hold(objects.count() * OBJECT_BYTES, access)?;
+        }
         pay(access, objects.count() * ROW_NANOSECONDS)?;
-        let rows: Rc<[_]> = table.rows(objects).into();
-        self.tables.push((table, rows.clone()));
-        Ok(rows)
+        let room = KEPT_TABLE_BYTES_MAX.min(KEPT_BYTES_MAX - self.kept_bytes);
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        table.each_row(&objects, &mut |row| {
+            bytes += crate::spool::row_bytes(&row);
+            rows.push(row);
+            bytes <= room
+        });
+        if bytes > room {
+            return Ok(Listing::MadeAnew(table, objects));
+        }
+        self.kept_bytes += bytes;
+        hold(bytes, access).map(|()| Listing::Kept(rows.into()))
     }
 
     pub fn call(&mut self, function: &SystemFunction, arguments: &[Value], access: &mut dyn Access) -> Result<Value> {
@@ -107,10 +171,10 @@ impl Inspector {
         }
     }
 
-    pub fn objects(&mut self, access: &mut dyn Access) -> Result<&Objects> {
+    pub fn objects(&mut self, access: &mut dyn Access) -> Result<&Rc<Objects>> {
         Ok(match &mut self.objects {
             Some(objects) => objects,
-            empty => empty.insert(load::load(self.caller.clone(), access)?),
+            empty => empty.insert(load::load(self.caller.clone(), access)?.into()),
         })
     }
 }

@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 use crate::local::FolderArgument;
 use crate::output::say;
 
-const REFUSED: &str = "0A000";
+/// The second is what an earlier release says to a share whose names are too long for it.
+const REFUSALS: [&str; 2] = ["0A000", "22023"];
 const NOT_READY: &str = "55000";
 const ALREADY_COMMITTED: &str = "55T05";
 /// A site keeps a request id for a day. This leaves time for the retries of a run.
@@ -136,7 +137,7 @@ async fn require_verdicts(parts: &[Part<'_>], timing: &str) -> anyhow::Result<bo
                 are_all_new &= is_of_this_release;
                 judged_for.extend(is_of_this_release.then_some(&target.login.user));
             }
-            Ok(Err(failure)) if failure.code() == REFUSED => {
+            Ok(Err(failure)) if REFUSALS.contains(&failure.code()) => {
                 say!("{site}: refused, with no effect: {failure}");
                 bail!("{site} refuses the statement, so this command ran it at no site");
             }
@@ -161,7 +162,7 @@ async fn verdict(site: Target, node: usize, timing: String, sql: String) -> Resu
     let is_new =
         known.iter().flatten().flatten().any(|it| it.parse().is_ok_and(|it| Format(it) >= Formats::KNOWN.newest));
     match connection.query(&format!("BEGIN READ ONLY; {} {sql}", if is_new { &timing } else { "" })).await {
-        Err(failure) if failure.code() == REFUSED => Err(failure),
+        Err(failure) if REFUSALS.contains(&failure.code()) => Err(failure),
         _ => Ok(is_new),
     }
 }

@@ -52,7 +52,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.as_deref().map(Source::read).transpose()?;
     if let Some(source) = &cluster {
         let earlier = arguments.folder.open().and_then(|folder| Source::read(&folder.cluster_file())?.cluster());
-        arguments.risks.check_backup(&source.cluster()?, earlier.ok().as_ref())?;
+        arguments.risks.check_file(&source.cluster()?, earlier.ok().as_ref())?;
     }
     let launch = Launch {
         dir: arguments.folder.dir,

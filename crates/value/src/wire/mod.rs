@@ -3,6 +3,7 @@
 mod array_text;
 mod binary;
 mod float_text;
+mod folded;
 mod nan;
 mod packed;
 mod quoting;
@@ -11,6 +12,7 @@ mod text_input;
 mod text_output;
 
 pub use binary::{PACKED_ARRAY, read_binary, read_packed_array, write_binary, write_packed_array};
+pub use folded::{read_folded, write_folded};
 pub use packed::{exact_text, read_exact_text};
 pub(crate) use text_input::{read_bytea_escaped, read_hex};
 pub use text_input::{read_number_literal, read_text};

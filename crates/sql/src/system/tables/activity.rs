@@ -128,7 +128,5 @@ pub fn statement_row(statistics: &Statistics, role_oid: Option<u32>, shows_all: 
 
 /// `table` is an index into [`TABLES`].
 fn one_row(table: usize, add: impl FnOnce(&mut Rows)) -> Vec<Value> {
-    let mut rows = Rows { layout: TABLES[table].layout(), rows: Vec::new() };
-    add(&mut rows);
-    rows.rows.remove(0)
+    TABLES[table].collect(add).remove(0)
 }

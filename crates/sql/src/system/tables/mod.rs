@@ -47,9 +47,12 @@ pub enum Computed {
 }
 
 /// The rows of a table, as they are being made.
-pub struct Rows {
+pub struct Rows<'take> {
     layout: &'static Layout,
-    rows: Vec<Vec<Value>>,
+    /// It may yet be amended.
+    last: Option<Vec<Value>>,
+    /// None once it has said that it wants no more.
+    take: Option<&'take mut dyn FnMut(Vec<Value>) -> bool>,
 }
 
 struct Layout {
@@ -137,16 +140,32 @@ impl SystemTable {
         })
     }
 
-    pub(super) fn rows(&self, objects: &Objects) -> Vec<Vec<Value>> {
-        let mut rows = Rows { layout: self.layout(), rows: Vec::new() };
-        (self.rows)(objects, &mut rows);
-        if self.has_table_oid() {
-            rows.rows.iter_mut().for_each(|row| {
-                row.reserve_exact(1);
-                row.push(self.oid.into())
-            });
-        }
-        rows.rows
+    /// Gives each row to `take` as soon as it is made, until that says false.
+    pub(super) fn each_row(&self, objects: &Objects, take: &mut dyn FnMut(Vec<Value>) -> bool) {
+        let table_oid = self.has_table_oid().then_some(self.oid);
+        let mut take = |mut row: Vec<Value>| {
+            row.reserve_exact(usize::from(table_oid.is_some()));
+            row.extend(table_oid.map(Value::from));
+            take(row)
+        };
+        self.make(&mut take, |rows| (self.rows)(objects, rows));
+    }
+
+    /// The rows that `add` adds.
+    fn collect(&self, add: impl FnOnce(&mut Rows)) -> Vec<Vec<Value>> {
+        let mut all = Vec::new();
+        let mut take = |row| {
+            all.push(row);
+            true
+        };
+        self.make(&mut take, add);
+        all
+    }
+
+    fn make(&self, take: &mut dyn FnMut(Vec<Value>) -> bool, add: impl FnOnce(&mut Rows)) {
+        let mut rows = Rows { layout: self.layout(), last: None, take: Some(take) };
+        add(&mut rows);
+        rows.hand_over();
     }
 
     fn layout(&self) -> &'static Layout {
@@ -154,15 +173,22 @@ impl SystemTable {
     }
 }
 
-impl Rows {
+impl Rows<'_> {
     fn add(&mut self, fields: impl IntoIterator<Item = (&'static str, Value)>) {
-        self.rows.push(self.layout.defaults.clone());
+        self.hand_over();
+        self.last = self.take.is_some().then(|| self.layout.defaults.clone());
         self.amend(fields);
+    }
+
+    fn hand_over(&mut self) {
+        if let Some(row) = self.last.take() {
+            self.take.take_if(|take| !take(row));
+        }
     }
 
     /// Sets more columns of the last row.
     fn amend(&mut self, fields: impl IntoIterator<Item = (&'static str, Value)>) {
-        let row = self.rows.last_mut().expect("a row has been added");
+        let Some(row) = &mut self.last else { return };
         for (name, value) in fields {
             row[self
                 .layout

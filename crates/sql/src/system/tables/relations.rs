@@ -77,6 +77,7 @@ pub static TABLES: &[SystemTable] = &[
         rows: |objects, rows| {
             dependencies(objects, rows);
             dependencies_on_keys(objects, rows);
+            dependencies_on_schemas(objects, rows);
             dependencies_of_texts(objects, rows);
             super::user_types::dependencies(objects, rows);
             super::triggers::dependencies(objects, rows);
@@ -335,9 +336,17 @@ fn dependencies_on_keys(objects: &Objects, rows: &mut Rows) {
     }
 }
 
+/// `pg_dump` orders the refreshes only of those materialized views that depend on something themselves, and not just by their rules.
+fn dependencies_on_schemas(objects: &Objects, rows: &mut Rows) {
+    for view in of_kind(objects, 'm') {
+        row!(rows, classid: class::RELATION, objid: view.oid, refclassid: class::SCHEMA, refobjid: view.schema,
+            deptype: 'n');
+    }
+}
+
 /// A function needs the table whose rows it returns. `pg_dump` would otherwise write it first.
 fn dependencies_with_functions(objects: &Objects, rows: &mut Rows) {
-    for table in objects.tables().filter(|table| table.row_type != 0) {
+    for table in objects.tables().chain(of_kind(objects, 'm')).filter(|table| table.row_type != 0) {
         row!(rows, classid: class::TYPE, objid: table.row_type, refobjid: table.oid, deptype: 'i');
     }
     for routine in objects.routines.iter().filter(|routine| routine.function.returned_table.is_some()) {

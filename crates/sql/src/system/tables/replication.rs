@@ -72,14 +72,15 @@ fn published_tables(objects: &Objects, rows: &mut Rows) {
 
 /// This site's, as this node has them just now.
 pub fn slots(table: &SystemTable, access: &mut dyn Access) -> Result<Vec<Vec<Value>>> {
-    let mut rows = Rows { layout: table.layout(), rows: Vec::new() };
-    for (name, slot, is_active) in Slot::peek_at_all(access)? {
-        let process_id = slot.sender.filter(|_| is_active).map(|it| it.process_id);
-        row!(rows, slot_name: name.as_str(), plugin: PLUGIN, datoid: FIRST_USER_OID, database: DATABASE_NAME,
-            active: is_active, active_pid: process_id, restart_lsn: Lsn::end_of(slot.restart).to_string(),
-            confirmed_flush_lsn: slot.confirmed.to_string());
-    }
-    Ok(rows.rows)
+    let slots = Slot::peek_at_all(access)?;
+    Ok(table.collect(|rows| {
+        for (name, slot, is_active) in slots {
+            let process_id = slot.sender.filter(|_| is_active).map(|it| it.process_id);
+            row!(rows, slot_name: name.as_str(), plugin: PLUGIN, datoid: FIRST_USER_OID, database: DATABASE_NAME,
+                active: is_active, active_pid: process_id, restart_lsn: Lsn::end_of(slot.restart).to_string(),
+                confirmed_flush_lsn: slot.confirmed.to_string());
+        }
+    }))
 }
 
 impl Relation {

@@ -65,7 +65,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let roster = folder.roster()?;
     let (standing, mut target) = match source.zip(cluster) {
         Some((source, cluster)) => {
-            arguments.risks.check_backup(&cluster, Some(&roster.cluster))?;
+            arguments.risks.check_file(&cluster, Some(&roster.cluster))?;
             let standing = Standing::ask(&folder, &with_admin_sites_of(&cluster, folder.roster()?)).await?;
             let target = Target::new(cluster, &folder, &roster, &standing, arguments.dry_run);
             let target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;

@@ -31,6 +31,9 @@ pub(super) const STATE_QUERY: &str = "SELECT kind, name, text FROM tidemark.sche
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
 async fn ask(connection: &mut Connection, sql: &str) -> Result<Answer, Failure> {
-    let answer = tokio::time::timeout(ANSWER_TIMEOUT, connection.query(sql)).await;
-    answer.unwrap_or_else(|late| Err(Failure::Lost(late.into())))
+    in_time(connection.query(sql)).await
+}
+
+async fn in_time(answer: impl Future<Output = Result<Answer, Failure>>) -> Result<Answer, Failure> {
+    tokio::time::timeout(ANSWER_TIMEOUT, answer).await.unwrap_or_else(|late| Err(Failure::Lost(late.into())))
 }

@@ -12,6 +12,8 @@ use super::reader::Reader;
 
 const FIRST_PAGE_ROWS: usize = 16;
 const PAGE_BYTES: usize = 1 << 20;
+/// A page is sized by the rows before it. Where its own are far wider, it ends here, and the rest are asked for again.
+const KEPT_BYTES_MAX: usize = 16 * PAGE_BYTES;
 
 #[derive(Clone)]
 pub struct Pages<'a> {
@@ -55,13 +57,14 @@ impl<'a> Pages<'a> {
         if self.shared == 0 {
             return Ok(None);
         }
-        let mut rows = reader.rows(&self.query()).await?;
-        let with_nan = self.columns_with_nan(&rows);
-        if !with_nan.is_empty() {
+        loop {
+            let (rows, is_cut) = reader.first_rows(&self.query(), KEPT_BYTES_MAX).await?;
+            let with_nan = self.columns_with_nan(&rows);
+            if with_nan.is_empty() {
+                return self.advance(&rows, is_cut).map(Some);
+            }
             self.exact.extend(with_nan);
-            rows = reader.rows(&self.query()).await?;
         }
-        self.advance(&rows).map(Some)
     }
 
     /// The same as text, with each page read at a position of its own.
@@ -70,20 +73,21 @@ impl<'a> Pages<'a> {
             return Ok(None);
         }
         let rows = writer.read(&self.query()).await?.rows;
-        self.advance(&rows).map(|_| Some(rows))
+        self.advance(&rows, false).map(|_| Some(rows))
     }
 
-    fn advance(&mut self, rows: &[Row]) -> anyhow::Result<Page> {
+    fn advance(&mut self, rows: &[Row], is_cut: bool) -> anyhow::Result<Page> {
         let is_owners =
             |row: &Row| row.len() == self.table.columns.len() && row[self.table.key[0]].as_deref() == Some(self.owner);
         ensure!(rows.iter().all(is_owners), "it sent a row of {} that is not one of {}", self.table.name, self.owner);
         let mut data = Vec::new();
         rows.iter().for_each(|row| encode(row, &mut data));
-        match rows.last().filter(|_| rows.len() == self.rows) {
+        match rows.last().filter(|_| is_cut || rows.len() == self.rows) {
             Some(row) => {
                 self.last = self.table.key.iter().map(|&at| literal(row[at].as_deref().unwrap_or_default())).collect();
                 self.shared = self.last.len() - 1;
-                self.rows = (rows.len() * PAGE_BYTES / data.len()).clamp(1, self.rows_max.min(4 * self.rows));
+                let fitting = if is_cut { 1 } else { rows.len() * PAGE_BYTES / data.len() };
+                self.rows = fitting.clamp(1, self.rows_max.min(4 * self.rows));
             }
             None => self.shared -= 1,
         }

@@ -8,7 +8,7 @@ use tidemark_harness::{Connection, Failure, Row, Target};
 use tidemark_sql::setting::{KNOWN_DUMP_EDITION, USE_UNACCEPTED_ROWS, WITHOUT_SITES};
 use tidemark_sql::{DUMP_EDITION, literal};
 
-use super::ask;
+use super::{ask, in_time};
 
 /// A small part of what a session keeps of one block.
 const BLOCK_BYTES_MAX: usize = 4 << 20;
@@ -47,6 +47,11 @@ impl Reader {
     }
 
     pub async fn rows(&mut self, query: &str) -> anyhow::Result<Vec<Row>> {
+        Ok(self.first_rows(query, usize::MAX).await?.0)
+    }
+
+    /// The rows up to the one with which they reach `bytes_max`, and whether the query had more.
+    pub async fn first_rows(&mut self, query: &str, bytes_max: usize) -> anyhow::Result<(Vec<Row>, bool)> {
         if self.block_bytes > BLOCK_BYTES_MAX {
             let mut connection = self.target.connect(self.node).await?;
             prepare(&mut connection, &self.without).await?;
@@ -56,7 +61,9 @@ impl Reader {
             *self = next;
         }
         self.block_bytes += query.len() + STATEMENT_OVERHEAD_BYTES;
-        Ok(ask(&mut self.connection, query).await?.outcomes.pop().unwrap_or_default().rows)
+        let outcome = in_time(self.connection.query_start(query, bytes_max)).await?.outcomes.pop().unwrap_or_default();
+        let has_more = outcome.tag != format!("SELECT {}", outcome.rows.len());
+        Ok((outcome.rows, has_more))
     }
 }
 

@@ -109,7 +109,11 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
     /// The last step, since the first administrator's clients can log in all along.
     pub fn open_to_writers(&mut self, made: &Made) -> anyhow::Result<()> {
         for tables in made.tables.chunks(TABLES_OPENED_AT_ONCE) {
-            self.define(&Vec::from_iter(tables.iter().map(|(table, _)| table.closing_statement(false))).join("; "))??;
+            let statements = Vec::from_iter(tables.iter().map(|(table, _)| table.closing_statement(false)));
+            // Each writes its table's whole definition again, and together these may be more than one change may have.
+            if self.define(&statements.join("; "))?.is_err() {
+                statements.iter().try_for_each(|statement| anyhow::Ok(self.define(statement)??))?;
+            }
         }
         Ok(())
     }

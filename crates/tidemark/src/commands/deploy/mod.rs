@@ -243,7 +243,7 @@ fn check_risks(
     let earlier_memory = Flags::default().or_remembered(&home.join("flags.json"))?.memory;
     flags.memory.filter(|&mib| Some(mib) != earlier_memory).map_or(Ok(()), |mib| risks.check_memory(mib))?;
     let file = home.join("cluster.toml");
-    risks.check_backup(cluster, file.exists().then(|| Source::read(&file)?.cluster()).transpose()?.as_ref())
+    risks.check_file(cluster, file.exists().then(|| Source::read(&file)?.cluster()).transpose()?.as_ref())
 }
 
 /// Whether `out` is the folder that `deploy` wrote for the cluster of `roster`, and has lost nothing.

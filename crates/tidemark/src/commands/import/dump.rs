@@ -34,8 +34,10 @@ pub enum Kind {
     },
     /// The same, for one that makes this view or materialized view.
     View(String),
-    /// It runs after them: a foreign key, a constraint that is NOT VALID, a trigger, a comment, which may be on those, or a refresh.
+    /// It runs after them: a foreign key, a constraint that is NOT VALID, a trigger, or a comment, which may be on those.
     Late(Option<ForeignKey>),
+    /// Of a materialized view. It runs last, by itself, since it may take all that a transaction can write.
+    Refresh,
     /// A call of `setval`.
     Counter { sequence: String, value: i64, is_called: bool },
     /// A COPY, whose rows begin at this byte and line.
@@ -220,7 +222,8 @@ fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
             let is_routine = matches!(alter.object_type(), ObjectFunction | ObjectProcedure | ObjectRoutine);
             ownership(alter.newowner.as_ref(), if is_routine { Owned::Routine } else { Owned::Other })
         }
-        NodeEnum::CommentStmt(_) | NodeEnum::CreateTrigStmt(_) | NodeEnum::RefreshMatViewStmt(_) => Kind::Late(None),
+        NodeEnum::CommentStmt(_) | NodeEnum::CreateTrigStmt(_) => Kind::Late(None),
+        NodeEnum::RefreshMatViewStmt(_) => Kind::Refresh,
         // `pg_dump` writes this only for a constraint that is NOT VALID, which the rows need not pass.
         NodeEnum::AlterDomainStmt(_) => Kind::Late(None),
         NodeEnum::SelectStmt(select) => kind_of_call(select).context("pg_dump writes no such query")?,

@@ -1,8 +1,8 @@
 //! `tidemark import`: brings in what `pg_dump` has written. docs/moving.md is its manual.
 //!
 //! Nothing is changed until the whole file has been read and its schema has been tried. Then come the tables with their keys and
-//! indexes, in one transaction; the sequences; the rows, as [`load`] sends them; and last the foreign keys. Each of those has a
-//! request id and a note in the progress file, so an import that is run again repeats none.
+//! indexes, in one transaction; the sequences; the rows, as [`load`] sends them; the foreign keys; and each refresh of a view.
+//! Each of those has a request id and a note in the progress file, so an import that is run again repeats none.
 
 mod dump;
 mod hazards;
@@ -188,7 +188,7 @@ impl Import {
                 }
             }
             let steps = self.settings.iter().chain(&self.before_rows).chain(&counters).chain(&self.after_rows);
-            rehearsal::rehearse(&mut site, steps).await
+            rehearsal::rehearse(&mut site, steps.chain(&self.refreshes())).await
         })
     }
 
@@ -233,7 +233,14 @@ impl Import {
                 .try_for_each(pass)
                 .and_then(|()| self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = off)")))
                 .with_context(|| format!("cannot make sure that new ids in {table} will differ from the file's"))
+        })?;
+        self.refreshes().iter().try_for_each(|Step { origin, text }| {
+            self.once(progress, text).with_context(|| format!("{origin}: cannot refresh the view"))
         })
+    }
+
+    fn refreshes(&self) -> Vec<Step> {
+        self.statements.iter().filter(|statement| matches!(statement.kind, Kind::Refresh)).map(Step::of).collect()
     }
 
     fn id_column(&self, home: &mut Writer, table: &str) -> anyhow::Result<Option<IdColumn>> {

@@ -2,7 +2,7 @@
 //!
 //! Text can be several times the size of the row: a `bytea` doubles. A row that the store accepted may therefore be more
 //! than a transaction can be sent as text. An array of small elements grows in binary instead, so a row that is too long in
-//! both has its arrays packed. It is then about as long as it is in the store.
+//! both has its arrays packed, and the texts of its users' types folded. It is then about as long as it is in the store.
 
 use anyhow::ensure;
 use tidemark_value::{Type, Value, wire};
@@ -20,7 +20,7 @@ pub fn convert(record: &[u8], types: &[Type]) -> anyhow::Result<Vec<u8>> {
     if plain.len().min(record.len()) <= ROW_BYTES_MAX { Ok(plain) } else { encode(record, types, true) }
 }
 
-fn encode(record: &[u8], types: &[Type], packs_arrays: bool) -> anyhow::Result<Vec<u8>> {
+fn encode(record: &[u8], types: &[Type], packs: bool) -> anyhow::Result<Vec<u8>> {
     let fields: Vec<_> = record.strip_suffix(b"\n").unwrap_or(record).split(|&byte| byte == b'\t').collect();
     ensure!(fields.len() == types.len(), "a row has {} fields, for {} columns", fields.len(), types.len());
     let mut data = [HEADER, &i16::try_from(types.len())?.to_be_bytes()].concat();
@@ -30,9 +30,10 @@ fn encode(record: &[u8], types: &[Type], packs_arrays: bool) -> anyhow::Result<V
             continue;
         }
         // A restore sends a value of a user's type as text.
-        let (of, mut encoded) = (of.as_sent(false), Vec::new());
+        let (folds, of, mut encoded) = (packs && of != of.as_sent(false), of.as_sent(false), Vec::new());
         match wire::read_text(of, &String::from_utf8(unescape(field))?)? {
-            Value::Array(elements) if packs_arrays => wire::write_packed_array(&elements, &mut encoded),
+            Value::Array(elements) if packs => wire::write_packed_array(&elements, &mut encoded),
+            Value::Text(text) if folds => wire::write_folded(text.as_bytes(), &mut encoded),
             value => wire::write_binary(&value, of, &mut encoded),
         }
         data.extend(i32::try_from(encoded.len())?.to_be_bytes());

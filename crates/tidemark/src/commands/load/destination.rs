@@ -14,6 +14,7 @@ use super::layout::{Column, Owner, Target};
 
 /// So that the count stays quick, however much has been loaded.
 const COUNTED_ROWS_MAX: u64 = 1_000_000;
+const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 
 pub struct Destination {
     /// It differs between clusters, and changes if the table is made anew or truncated.
@@ -58,10 +59,14 @@ impl Destination {
             "SELECT 1 FROM pg_constraint WHERE conrelid = to_regclass({}) AND confrelid = conrelid",
             literal(table)
         );
-        let keys = site.read(&query).await.with_context(|| format!("cannot look up the keys of {table}"))?.rows;
+        let refers_to_itself = match site.read(&query).await {
+            // To take it that it does costs only time, so no size of the schema stops a restore here.
+            Err(failure) if failure.code() == PROGRAM_LIMIT_EXCEEDED => true,
+            keys => !keys.with_context(|| format!("cannot look up the keys of {table}"))?.rows.is_empty(),
+        };
         Ok(Self {
             identity,
-            refers_to_itself: !keys.is_empty(),
+            refers_to_itself,
             owner_column: text("owner column"),
             home: text("home"),
             id_sequence: text("id sequence"),
@@ -122,7 +127,7 @@ impl Destination {
         let Some(owner_column) = self.owner_column.clone().filter(|_| self.home.is_none()) else { return Ok(None) };
         let query = format!(
             "SELECT attname, atttypid FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) \
-             WHERE contype = 'p' AND conrelid = {}::regclass",
+             WHERE contype = 'p' AND conrelid = {0}::regclass AND attrelid = {0}::regclass",
             literal(table)
         );
         let key = site.read(&query).await.with_context(|| format!("cannot look up the key of {table}"))?.rows.concat();

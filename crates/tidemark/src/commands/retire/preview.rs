@@ -1,7 +1,9 @@
 //! Tells the operator what a retirement would keep, lose and move.
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{Formats, Heirs, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage};
+use tidemark_base::{
+    Formats, Heirs, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage, encoding,
+};
 
 use super::job::{Job, Outlook};
 use super::list;
@@ -77,7 +79,14 @@ impl Job {
                 }
                 let heirs = present().map(|(_, site, heir)| (site.clone(), heir.clone())).collect();
                 let sealed = placement.after_losing(&heirs, &remains(outlook, spec).await?).outrun_by_backup(&outrun);
-                sealed.with_stream_ends(&remains(outlook, &sealed).await?)
+                let gathered = sealed.with_stream_ends(&remains(outlook, &sealed).await?);
+                // A change has the plans before and after it, and that of its sequel.
+                ensure!(
+                    encoding::check_weight(&encoding::encode(&[&gathered; 3])).is_ok(),
+                    "the other sites would refuse the gathering as too large, since {sites} wrote so many listed tables for so \
+                     many owners. Nothing has been changed"
+                );
+                gathered
             }
             Some(RetirementStep::Gather) => {
                 say!("{sites} has been removed, and its rows have yet to be gathered.");
