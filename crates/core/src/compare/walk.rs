@@ -28,6 +28,8 @@ use crate::site::has_feed;
 /// How often a range is asked about before the walk goes on without those who give no digest.
 const TRIES_MAX: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How many times longer than the try before a node is given for a range of a feed.
+const FEED_PATIENCE_GROWTH: u32 = 4;
 /// How many ranges of a feed a check asks about, beyond the one that it judges next.
 const ROUNDS_AHEAD_MAX: usize = 3;
 
@@ -217,11 +219,14 @@ impl Walk {
         let round_trip = self.writer.map_or(Duration::ZERO, |writer| context.plan.round_trip(node.id.site, writer));
         // A node may wait for its copy to become complete, and then as long again for its disk.
         let lag = context.plan.lag(self.writer.unwrap_or(node.id.site)).max(context.plan.lag(node.id.site));
+        // To find its place in a feed, a node reads some pages whole, and each may be a row of many megabytes. One that is down
+        // has mostly been found out over the rows.
+        let patience = if feed.is_some() { FEED_PATIENCE_GROWTH.pow(self.tries) } else { 1 };
         Round {
             question,
             answers,
             copies: BTreeMap::new(),
-            timeout_at: node.now + 2 * context.tuning.timeouts.wait_max + lag + round_trip,
+            timeout_at: node.now + 2 * patience * context.tuning.timeouts.wait_max + lag + round_trip,
         }
     }
 
