@@ -14,7 +14,7 @@ from _limits import must, patiently, said
 from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 SITES = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n"
-SCHEMA = """CREATE TYPE stage AS ENUM ('held', 'booked'); CREATE TYPE spot AS (bay integer); CREATE TYPE leg AS (stage stage);
+SCHEMA = """CREATE TYPE stage AS ENUM ('held', 'booked'); CREATE TYPE spot AS (bay integer, note text); CREATE TYPE leg AS (stage stage);
 CREATE DOMAIN count AS integer; CREATE DOMAIN teu AS count; CREATE DOMAIN flag AS boolean;
 CREATE TABLE bookings (port text, id integer, legs leg[], teu teu, flags flag[], due timestamptz CHECK (due > now()),
     PRIMARY KEY (port, id));
@@ -29,10 +29,12 @@ def expect(what, seen, wanted):
 
 with store() as (_, url), cluster(SITES + f'[backup]\nto = "{url}"\n', "--memory", "256") as (folder, sites):
     sql(a := connect(sites["A"]), SCHEMA)
-    sql(a, "INSERT INTO stowed VALUES (1, 'held', '(4)', '{(5)}', '{f}', repeat('x', 2000000))")
+    sql(a, "INSERT INTO stowed VALUES (1, 'held', ROW(4, ''), '{}', '{f}', repeat('x', 2000000))")
+    # Its text is so much longer than itself that a backup packs it.
+    sql(a, "UPDATE stowed SET spots = ARRAY[ROW(5, repeat(chr(34), 500000))::spot]")
     if not is_saved(url, at := position(a)):
         not_staged("nothing is saved")
-    read = "SELECT stage::text, spot::text, spots::text, flags::text, length(scan) FROM "
+    read = "SELECT stage::text, spot::text, md5(spots::text), flags::text, length(scan) FROM "
     saved = sql(a, read + "stowed")
     sql(a, "ALTER TYPE stage ADD VALUE 'loaded'; DELETE FROM stowed")
     must(folder, "restore", url, "--until", at, "--table", "stowed", "--as", "first")

@@ -355,9 +355,7 @@ impl Cluster {
 
     /// The schema, as a backup would describe it now.
     pub fn schema(&mut self) -> anyhow::Result<Manifest> {
-        let mut present = Manifest::new(String::new(), self.read(SCHEMA_QUERY)?)?;
-        present.add_shared_state(&State(self.read(STATE_QUERY)?))?;
-        Ok(present)
+        schema(&self.runtime, &mut self.writer)
     }
 
     /// Raises the `_version` of every row of the table that SQL calls `name`, and of all its later rows, by `step`.
@@ -406,6 +404,12 @@ fn names(dump: &State) -> BTreeSet<String> {
 fn names_in(manifest: &Manifest) -> BTreeSet<String> {
     let named = manifest.schema.iter().filter(|object| NAMED_KINDS.contains(&object.kind.as_str()));
     named.map(|object| format!("{} {}", object.kind, object.name)).collect()
+}
+
+pub fn schema(runtime: &Runtime, writer: &mut Writer) -> anyhow::Result<Manifest> {
+    let mut present = Manifest::new(String::new(), read(runtime, writer, SCHEMA_QUERY)?)?;
+    present.add_shared_state(&State(read(runtime, writer, STATE_QUERY)?))?;
+    Ok(present)
 }
 
 fn read(runtime: &Runtime, writer: &mut Writer, query: &str) -> anyhow::Result<Vec<Row>> {

@@ -16,6 +16,7 @@ use tidemark_core::archive::Seed;
 use tidemark_core::{Batch, Store};
 use tidemark_plan::Cluster;
 use tidemark_server::{DataFolder, Identity};
+use tidemark_sql::{DumpedTypes, TableParts};
 
 use super::receipts;
 use crate::commands::backup::manifest::{Manifest, State, Table};
@@ -27,8 +28,8 @@ const MEMORY_BYTES: usize = 256 << 20;
 const PAGE_BYTES: usize = 256 << 10;
 
 pub enum Wanted<'a> {
-    /// With its schema, as SQL writes it.
-    Table(&'a str),
+    /// With its schema, as SQL writes it, for a cluster that has these types.
+    Table(&'a str, &'a DumpedTypes),
     /// The rows of these `owners`, and all that none of the `survivors` could write. Also their request ids, if so said.
     Lost { owners: &'a [String], survivors: &'a BTreeSet<String> },
 }
@@ -45,7 +46,7 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
     manifest.add_shared_state(&State(engine.texts(STATE_QUERY, &[])?))?;
     let mut owners = BTreeSet::from_iter(placement.owners());
     match *wanted {
-        Wanted::Table(name) => {
+        Wanted::Table(name, _) => {
             manifest.tables.retain(|table| table.qualified_name() == name);
             ensure!(!manifest.tables.is_empty(), "there was no table {name} at {}", choice.position);
         }
@@ -83,8 +84,16 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
 
     // A table that awaits its restore is closed at the heir too, and must not keep the others from being loaded.
     let setting = if matches!(wanted, Wanted::Lost { .. }) { "SET tidemark.restoring = on; " } else { "" };
-    let selection = |table| pages::selection(table, &pages::of_user_types(&manifest, table));
-    let selections = Vec::from_iter(manifest.tables.iter().map(selection));
+    let selection = |table: &Table| {
+        let mut exact = pages::of_user_types(&manifest, table);
+        // A column that becomes `text` would keep a packed value as it is.
+        if let Wanted::Table(name, now) = *wanted {
+            let copy = TableParts::of_copy(manifest.statement_of(table)?, (&manifest.types(), now), name)?;
+            exact.retain(|&at| copy.column_types[at].user().is_some());
+        }
+        Ok(pages::selection(table, &exact))
+    };
+    let selections = manifest.tables.iter().map(selection).collect::<anyhow::Result<Vec<_>>>()?;
     for ((table, id), selection) in manifest.tables.iter_mut().zip(tables).zip(selections) {
         let mut file = File::create(out.join(&table.file))?;
         let query = format!("{setting}SELECT {selection} FROM {}", table.qualified_name());

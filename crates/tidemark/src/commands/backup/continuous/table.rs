@@ -4,12 +4,14 @@ use std::fs::File;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_archive::Bucket;
+use tidemark_harness::Writer;
+use tokio::runtime::Runtime;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tidemark_sql::{TableParts, qualified_name};
 
 use super::extract::{Wanted, extract};
 use super::point::{Point, shown};
-use crate::commands::backup::restore::Cluster;
+use crate::commands::backup::restore::{Cluster, schema};
 use crate::commands::backup::schema::Destination;
 use crate::commands::load::Progress;
 use crate::local::Folder;
@@ -21,7 +23,9 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
     let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
     let scratch = folder.path.join(format!("restore-table-{}", std::process::id()));
     let work = || {
-        let mut manifest = extract(bucket, &point.choice, &Wanted::Table(&old), &scratch)?;
+        let mut admin = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
+        let types = schema(&Runtime::new()?, &mut admin)?.types();
+        let mut manifest = extract(bucket, &point.choice, &Wanted::Table(&old, &types), &scratch)?;
         let mut table = manifest.tables.remove(0);
         for owner in &manifest.owners {
             ensure!(
@@ -30,8 +34,7 @@ pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder:
             );
         }
         let mut cluster = Cluster::new(endpoints, topology, Progress::open(&scratch.join("progress"), &new, folder)?)?;
-        let types = (&manifest.types(), &cluster.schema()?.types());
-        let parts = TableParts::of_copy(manifest.statement_of(&table)?, types, &new)?;
+        let parts = TableParts::of_copy(manifest.statement_of(&table)?, (&manifest.types(), &types), &new)?;
         table.name.clone_from(&new);
         cluster
             .define(&format!("{}; {}", parts.create, table.closing_statement(true)))?
