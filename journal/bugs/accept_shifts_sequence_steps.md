@@ -8,9 +8,8 @@ Class: wrong
 
 **Cause.** The site skipped to the middle of its block, whatever the increment. And half of a small block is soon drawn.
 
-**Fix.** `backup/unsaved_values.rs` counts in steps. It skips half of the present block but at least a million values, going on into later blocks.
+**Fix.** The skip counted in steps, and took at least a million values. [New blocks](restore_without_site_repeats_sequence_value.md) have since replaced it.
 
-**Cost.** A small sequence, such as a `smallserial`, gives `2200H` at that site until it is widened. What a site drew without saving is not known, so
-one that drew more than is skipped can still repeat a value.
+**Cost.** A small sequence, such as a `smallserial`, gives `2200H` at that site until it is widened.
 
 **Test.** `tests/defects/backups/accept_shifts_sequence_steps.py`.

@@ -1,6 +1,6 @@
 //! Makes a catalog that has been restored row by row fit to begin a new history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Placement, Position, TableId, encoding};
@@ -14,13 +14,13 @@ const VERSION_STEP: u64 = 1 << 40;
 /// Afterwards no `_version`, `seq` or feed cursor that a client may have from an earlier cluster means anything here. `seed` tells
 /// this cluster from all others, and `generation` or `age` is higher than in any earlier restore of the same catalog. `age` counts
 /// microseconds, which pass faster than versions grow.
-/// If rows `may_lack_parents`, foreign keys become `NOT VALID`.
+/// If some sites' backups are `incomplete`, foreign keys become `NOT VALID`, and those sites get new blocks of each sequence.
 pub fn begin_new_history(
     catalog: &mut BTreeMap<Bytes, Bytes>,
     placement: &Placement,
     seed: u64,
     (generation, age): (u16, u64),
-    may_lack_parents: bool,
+    incomplete: &BTreeSet<String>,
 ) -> Checked<()> {
     let tables = Fragment::SCHEMA.key(&[TABLE]);
     for (_, value) in catalog.iter_mut().filter(|(key, _)| key.starts_with(&tables)) {
@@ -30,8 +30,15 @@ pub fn begin_new_history(
         (table.history_start, table.key_added_at) = (None, None);
         // The feeds lack the restored rows, so they must not pass for whole with a consumer that starts from nothing.
         table.feed_bases = placement.owners().map(|owner| (owner, 1)).collect();
-        table.foreign_keys.iter_mut().for_each(|key| key.is_valid &= !may_lack_parents);
+        table.foreign_keys.iter_mut().for_each(|key| key.is_valid &= incomplete.is_empty());
         *value = encoding::encode(&Entry::Table { table, absent }).into();
+    }
+    let unsaved = Vec::from_iter(incomplete.iter().filter_map(|name| placement.site_named(name)));
+    for (key, value) in catalog.iter_mut().filter(|_| !unsaved.is_empty()) {
+        if let Some(mut sequence) = Sequence::in_row(key, value) {
+            sequence.replace_blocks_of(&unsaved, placement);
+            *value = sequence.into_row();
+        }
     }
     catalog.insert(key(FORMER_NAME, ""), encoding::encode(&0u32).into());
     Ok(())

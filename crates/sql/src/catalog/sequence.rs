@@ -195,6 +195,19 @@ impl Sequence {
         self.divided_through = divided_through;
     }
 
+    /// For `sites` that may have drawn any of their values unseen. They give up all, and share what nobody has a claim to.
+    pub(super) fn replace_blocks_of(&mut self, sites: &[SiteId], placement: &Placement) {
+        let (unclaimed, others) = (self.unclaimed(placement), (0..next_site_id(placement).0).map(SiteId));
+        let with_site = |site| self.blocks_of(site).into_iter().map(move |block| (site, block));
+        self.blocks = others.filter(|it| !sites.contains(it)).flat_map(with_site).collect();
+        self.reserves.clear();
+        for block in unclaimed {
+            self.divide(self.range(block), sites, placement);
+        }
+        let sign = self.rising(1);
+        self.blocks.sort_by_key(|(_, block)| sign * i128::from(block.first));
+    }
+
     pub fn restore_counter(&mut self, site: SiteId, counter: Counter) {
         self.restored_counters.retain(|(other, _)| *other != site);
         self.restored_counters.push((site, counter));
@@ -457,6 +470,24 @@ mod tests {
     fn placement(sites: u16) -> Placement {
         let sites = (0..sites).map(|number| (format!("S{number:03}"), 1)).collect();
         Placement::new(PlacementSpec { sites, ..PlacementSpec::default() })
+    }
+
+    #[test]
+    fn a_site_whose_blocks_are_replaced_gets_none_that_any_site_had() {
+        let placement = placement(20);
+        // The first made the sequence, and the last has only a claim to the reserve.
+        for (site, increment) in [(2, 1), (5, -3), (19, 1)].map(|(site, increment)| (SiteId(site), increment)) {
+            let before = sequence(increment, -1 << 40, 1 << 40);
+            let mut after = before.clone();
+            after.replace_blocks_of(&[site], &placement);
+            let new = after.ranges_of(site);
+            assert!(!new.is_empty());
+            for other in placement.sites() {
+                let old = before.ranges_of(other);
+                assert!(other == site || after.ranges_of(other) == old);
+                assert!(old.iter().all(|old| new.iter().all(|new| new.1 < old.0 || old.1 < new.0)));
+            }
+        }
     }
 
     fn sequence(increment: i64, min: i64, max: i64) -> Sequence {

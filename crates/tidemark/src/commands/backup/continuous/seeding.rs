@@ -79,7 +79,7 @@ pub fn fill(
         u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
     };
     let generation = cluster.restored.as_ref().map_or((1, 0), |it| (it.generation, it.age));
-    tidemark_sql::begin_new_history(&mut catalog, placement, random(""), generation, !choice.incomplete.is_empty())?;
+    tidemark_sql::begin_new_history(&mut catalog, placement, random(""), generation, &choice.incomplete)?;
     let catalog = Vec::from_iter(catalog);
     // A site may have left a group, or handed rows over, after its backup ended. So only the other sites' own rows are surely whole.
     let is_closed = |&owner: &OwnerId| {

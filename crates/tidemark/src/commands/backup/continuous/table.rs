@@ -5,9 +5,9 @@ use std::fs::File;
 use anyhow::{Context, bail, ensure};
 use tidemark_archive::Bucket;
 use tidemark_harness::Writer;
-use tokio::runtime::Runtime;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tidemark_sql::{TableParts, qualified_name};
+use tokio::runtime::Runtime;
 
 use super::extract::{Wanted, extract};
 use super::point::{Point, shown};
