@@ -238,6 +238,8 @@ pub struct Drawn {
     counters_seen: Option<Box<CountersSeen>>,
     /// What it has drawn after a `setval`, and has not been set aside.
     asides: Vec<Demand>,
+    /// The locks that it has taken for its transaction, and whether a handler has undone each.
+    taken_locks: Vec<(crate::advisory::LockCall, bool)>,
 }
 
 impl Supply {

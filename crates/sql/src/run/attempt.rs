@@ -22,6 +22,7 @@ impl Machine<'_> {
         }
         self.spend(32)?;
         let counters = self.draws.as_ref().map(|draws| draws.counters_set_now());
+        let locks = self.draws.as_ref().map(|draws| draws.count_locks());
         self.access.begin_attempt();
         self.raised = None;
         let outcome = self.steps(&attempt.body, set);
@@ -44,6 +45,9 @@ impl Machine<'_> {
         if self.setvals > setvals || !keeps_draws {
             let what = "catching an error after setval, which would be undone";
             return Err(unsupported(what, "Call setval outside the block that has the handler.").into());
+        }
+        if let Some((draws, before)) = self.draws.as_deref_mut().zip(locks) {
+            draws.undo_locks(before, self.access.format());
         }
         self.key_changes.forget_from(notes);
         self.slots.truncate(slots);

@@ -106,6 +106,19 @@ fn a_new_leader_does_not_let_the_loser_commit() {
 }
 
 #[test]
+fn a_handler_releases_the_locks_of_its_block_and_no_others() {
+    let (_cluster, [mut wire, mut other]) = start("sites = { A = 1 }", ["A", "A"]);
+    let undone = |steps: &str| format!("DO $$ BEGIN {steps}; RAISE 'no'; EXCEPTION WHEN OTHERS THEN NULL; END $$");
+    let locks = "PERFORM pg_advisory_xact_lock(1), pg_advisory_xact_lock(2), pg_advisory_lock(3), take()";
+    wire.value(&format!("BEGIN; SELECT pg_advisory_xact_lock(1); {}; {RUN}; SELECT 1", undone(locks)));
+    let free = "SELECT string_agg(g::text, '') FROM generate_series(1, 3) g WHERE pg_try_advisory_xact_lock(g)";
+    assert_eq!(other.value(free), "2");
+    other.value(&format!("{RUN}; {PLAIN}"));
+    wire.check("COMMIT", WON);
+    assert_eq!(other.value(free), "12");
+}
+
+#[test]
 fn lock_timeout_ends_the_wait_for_a_row() {
     let (_cluster, [mut holder, mut other]) = start("sites = { A = 1 }", ["A", "A"]);
     holder.value(&format!("BEGIN; {PLAIN}"));
