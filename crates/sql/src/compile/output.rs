@@ -38,10 +38,11 @@ impl Compiler<'_> {
                         let error = fail(sqlstate::WRONG_OBJECT_TYPE, "record type has not been registered");
                         return Err(error.with_hint("Name its fields, or declare it with a table's row type.").into());
                     }
-                    outputs.extend(fields.into_iter().map(|name| {
-                        let field = Name { qualifier: Some(record.clone()), name: name.clone() };
-                        Output { name, item: Item::Written(Written::Name(field)) }
-                    }));
+                    outputs.extend(
+                        fields
+                            .into_iter()
+                            .map(|(name, field)| Output { name, item: Item::Written(Written::Name(field)) }),
+                    );
                 }
                 tree::Item::All(table) => {
                     let columns = self.all_columns(table.as_deref())?.into_iter();

@@ -184,11 +184,14 @@ impl<'run> Compiler<'run> {
                 all.push(written.clone());
                 continue;
             };
-            let names = match self.find_relation(row).is_none() && self.is_record(&Name::bare(row)) {
-                true => self.field_names(row)?,
-                false => self.all_columns(Some(row))?.into_iter().map(|(name, _)| name).collect(),
+            let names: Vec<_> = match self.find_relation(row).is_none() && self.is_record(&Name::bare(row)) {
+                true => self.field_names(row)?.into_iter().map(|(_, field)| field).collect(),
+                false => {
+                    let names = self.all_columns(Some(row))?.into_iter();
+                    names.map(|(name, _)| Name { qualifier: Some(row.clone()), name }).collect()
+                }
             };
-            all.extend(names.into_iter().map(|name| Written::Name(Name { qualifier: Some(row.clone()), name })));
+            all.extend(names.into_iter().map(Written::Name));
         }
         Ok(all.into())
     }

@@ -16,6 +16,9 @@ use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, too_complex,
 use crate::plan::{Expr, Slot};
 use crate::syntax::tree::Name;
 
+/// Before the number of a record's field, in the place of its name. No identifier has this character.
+const BY_PLACE: char = '\0';
+
 /// Each assignment to a record searches all the shapes that it has been given.
 const SHAPES_MAX: usize = 1000;
 /// How many of those are searched for a field that is named, besides the current one.
@@ -190,9 +193,14 @@ impl Compiler<'_> {
         if let Kind::Record { slot, .. } = self.variables[index].kind { Some(slot) } else { None }
     }
 
-    pub fn field_names(&self, record: &str) -> Checked<Vec<String>> {
-        let index = self.known_variable(&Name::bare(record))?.0;
-        Ok(self.fields(index)?.iter().map(|place| place.column.name.clone()).collect())
+    /// The name of each of its fields, and one that means just that field, since several may have the same.
+    pub fn field_names(&self, record: &str) -> Checked<Vec<(String, Name)>> {
+        let (index, mut seen) = (self.known_variable(&Name::bare(record))?.0, std::collections::BTreeSet::new());
+        let field = |(at, Place { column, .. }): (usize, &Place)| {
+            let name = if seen.insert(column.name.clone()) { column.name.clone() } else { format!("{BY_PLACE}{at}") };
+            (column.name.clone(), Name { qualifier: Some(record.to_owned()), name })
+        };
+        Ok(self.fields(index)?.iter().enumerate().map(field).collect())
     }
 
     /// A record's fields, which are NULL while it has none.
@@ -262,6 +270,9 @@ impl Compiler<'_> {
             (Kind::Scalar(place), _) | (Kind::Row(place, _), None) => Ok(place),
             (_, None) => {
                 Err(unsupported(format!("this use of the record \"{name}\""), "Declare it with a composite type."))
+            }
+            (_, Some(field)) if let Some(at) = field.strip_prefix(BY_PLACE).and_then(|at| at.parse::<usize>().ok()) => {
+                Ok(&self.fields(index)?[at])
             }
             (_, Some(field)) => (self.fields(index)?.iter().find(|place| place.column.name == field))
                 .ok_or_else(|| fail(sqlstate::UNDEFINED_COLUMN, format!("record \"{name}\" has no field \"{field}\""))),

@@ -33,7 +33,8 @@ pub use query::{
 pub use reach::{Hiding, KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
 pub use routine::{
-    Attempt, CAUGHT_FIELDS, Dynamic, Fetching, Handler, Head, Raise, Routine, Rows, RowsAllowed, Step, Taking, Target,
+    Attempt, CAUGHT_FIELDS, Dynamic, Fetching, Handler, Head, Raise, Routine, Rows, RowsAllowed, Step, Taker, Taking,
+    Target,
 };
 pub use table_uses::TableUses;
 pub use trigger::{Attachment, Firing, TRIGGER_ROWS, Triggers};

@@ -101,7 +101,14 @@ pub enum Taking {
     /// To a `record`.
     Whole(Slot),
     /// Each target is for values of that type. Unless it `is_exact`, others are cast.
-    Columns { targets: Vec<(Target, Type)>, is_exact: bool },
+    Columns { targets: Vec<Taker>, is_exact: bool },
+}
+
+pub struct Taker {
+    pub of: Type,
+    pub target: Target,
+    /// For a column that has this modifier already, if such a one is not checked again. An outer join may have made it NULL.
+    pub of_same_domain: Option<(Modifier, Target)>,
 }
 
 impl Taking {

@@ -15,7 +15,7 @@ use crate::catalog::Catalog;
 use crate::compile::{Late, shape_of};
 use crate::ddl::temporary::is_named;
 use crate::error::{Error, Result, fail, sqlstate, syntax_error, too_complex, unsupported};
-use crate::plan::{Action, Dynamic, Plan, RowsAllowed, Taking};
+use crate::plan::{Action, Dynamic, Plan, RowsAllowed, Taker, Taking};
 use crate::syntax::scan;
 use crate::{Column, Group, Tag, stack};
 
@@ -147,18 +147,19 @@ impl<'run> Machine<'run> {
                 self.set(*slot, record);
             }
             Taking::Columns { targets, is_exact } => {
-                if *is_exact && !columns.iter().map(|it| it.of).eq(targets.iter().map(|it| it.1)) {
+                if *is_exact && !columns.iter().map(|it| it.of).eq(targets.iter().map(|it| it.of)) {
                     return Err(fail(
                         sqlstate::DATATYPE_MISMATCH,
                         "structure of query does not match function result type",
                     )
                     .into());
                 }
-                for (at, (target, of)) in targets.iter().enumerate() {
+                for (at, Taker { of, target, of_same_domain }) in targets.iter().enumerate() {
                     let cast = Cast::resolve(columns.get(at).map_or(*of, |it| it.of), *of, CastContext::Procedural);
                     let value =
                         self.cast(&cast.expect("such a cast always resolves"), &values.next().unwrap_or_default())?;
-                    self.assign(target, value)?;
+                    let is_same = |(modifier, _): &&(_, _)| columns.get(at).is_some_and(|it| it.modifier == *modifier);
+                    self.assign(of_same_domain.as_ref().filter(is_same).map_or(target, |it| &it.1), value)?;
                 }
             }
         }

@@ -371,6 +371,7 @@ impl<'run> Machine<'run> {
         key: &Bytes,
         entries: &mut Entries,
     ) -> Result<Option<(Bytes, Row)>> {
+        self.require_current()?;
         let occupant = self.occupant(key)?;
         if insert.arbiters.primary_key && occupant.is_some() {
             return Ok(occupant.map(|row| (key.clone(), row)));

@@ -14,8 +14,8 @@ use super::{Body, Enclosing, Returns};
 use crate::compile::trigger::transition_name;
 use crate::compile::variable::{Kind, Place, Variable};
 use crate::compile::{Compiled, Compiler};
-use crate::error::Result;
-use crate::plan::{Action, Chance, Dynamic, Expr, Fetching, Head, RowsAllowed, Slot, Step, Taking};
+use crate::error::{Error, Result};
+use crate::plan::{Action, Chance, Dynamic, Expr, Fetching, Head, RowsAllowed, Slot, Step, Taker, Taking};
 use crate::syntax::procedure_tree::{self as tree, Command};
 use crate::syntax::tree::Name;
 
@@ -111,7 +111,10 @@ impl Late {
             late: Some(around.body_bytes),
         };
         let mut steps = Vec::new();
-        body.step(&self.written, &mut steps)?;
+        // It is a plan all the same, so that what its names have found is judged before a handler sees the error.
+        if let Err(error) = Error::apart(body.step(&self.written, &mut steps))? {
+            steps = vec![Step::Fail(error)];
+        }
         let has_steps = matches!(*self.written, tree::Step::Block(_) | tree::Step::If { .. } | tree::Step::Loop { .. });
         compiler.unit.bytes += if has_steps { around.body_bytes } else { 0 };
         Ok(Compiled { action: Action::Do(steps), description: Default::default(), unit: compiler.finish("") })
@@ -212,7 +215,16 @@ impl Body<'_, '_> {
     }
 
     fn taking(&mut self, places: &[Place], is_exact: bool) -> Result<Taking> {
-        let target = |place: &Place| Ok((self.compiler.target(place, place.column.of)?, place.column.of));
+        let target = |place: &Place| {
+            let [target, mut unchecked] =
+                [self.compiler.target(place, place.column.of)?, self.compiler.target(place, place.column.of)?];
+            unchecked.check = None;
+            Ok(Taker {
+                of: place.column.of,
+                target,
+                of_same_domain: is_exact.then_some((place.column.modifier, unchecked)),
+            })
+        };
         Ok(Taking::Columns { targets: places.iter().map(target).collect::<Result<_>>()?, is_exact })
     }
 }

@@ -291,10 +291,7 @@ impl<'body, 'run> Body<'body, 'run> {
     ) -> Result<Step> {
         let items = match value {
             Written::Name(name) if self.compiler.is_record(name) => {
-                let item = |field: String| Item::One {
-                    expr: Written::Name(Name { qualifier: Some(name.name.clone()), name: field.clone() }),
-                    alias: Some(field),
-                };
+                let item = |(alias, field)| Item::One { expr: Written::Name(field), alias: Some(alias) };
                 self.compiler.field_names(&name.name)?.into_iter().map(item).collect()
             }
             Written::Row(fields) => {
