@@ -8,6 +8,6 @@
 
 **Fix.** 32 walks run at once, of which 8 may ask the same other site. Those that have yet to begin do not wait for a node that the check has given up.
 
-**Cost.** A check of many groups takes more round trips.
+**Cost.** A check of many groups takes more round trips: about 25 s for a thousand groups of two sites, in a debug build on a busy machine.
 
 **Test.** `tests/defects/limits/check_always_fails_with_many_groups.py`.

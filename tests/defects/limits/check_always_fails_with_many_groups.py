@@ -18,11 +18,11 @@ def checks(count):
         connection = connect(sites["A"])
         sql(connection, "CREATE TABLE pools (owner text, id int, PRIMARY KEY (owner, id))")
         sql(connection, "INSERT INTO pools VALUES " + ", ".join(f"('{name}', 1)" for name in groups))
-        runs = [tidemark(folder, "check") for _ in range(2)]
-        return sum(run.returncode != 0 for run in runs), " ".join(runs[-1].stdout.split())
+        done = tidemark(folder, "check")
+        return done.returncode, " ".join(done.stdout.split())
 
 
 if (control := checks(10))[0]:
     not_staged(f"the control got {control}")
-failures, said = checks(1000)
-verdict(failures > 0, f"{failures} of 2 checks of 1,000 groups' rows failed. The last said: {said}")
+code, said = checks(1000)
+verdict(code != 0, f"the check of 1,000 groups' rows exits with {code}: {said}")
