@@ -10,6 +10,6 @@
 
 **Siblings.** See [the restore that this stopped](backup_of_many_columns_cannot_be_restored.md).
 
-**Cost.** A loop that scans `pg_attribute` once for each outer row is slower from some tens of thousands of columns on. The schema itself still counts 128 bytes for each column, so the limit is now near two million.
+**Cost.** A loop that scans `pg_attribute` once for each outer row is slower from some tens of thousands of columns on. The schema itself still counts 128 bytes for each column, so the limit is now near two million. Each statement still reads the whole schema, so `pg_dump`, which sends many, is slow there: of one table it took 12 s beside 80,000 columns, and over 40 s beside 200,000, in a debug build on a busy machine.
 
 **Test.** `tests/defects/limits/many_tables_make_every_catalog_unreadable.py`.
