@@ -84,7 +84,7 @@ impl Job {
                 ensure!(
                     encoding::check_weight(&encoding::encode(&[&gathered; 3])).is_ok(),
                     "the other sites would refuse the gathering as too large, since {sites} wrote so many listed tables for so \
-                     many owners. Nothing has been changed"
+                     many owners"
                 );
                 gathered
             }
