@@ -22,10 +22,9 @@ use crate::job::{Attempt, INLINE_BYTES_MAX, Progress, done};
 
 /// A rehearsal waits this long for a copy, or for a round trip if that is longer. Then the owner is the quicker way.
 const COPY_WAIT_MAX: Duration = Duration::from_millis(200);
-/// How many other sites one run of the calls may try.
-const VISITS_MAX: usize = 3;
-/// The same while each site only names another for its first write, as when the rows that choose the owner keep changing.
-const RETURNS_MAX: usize = 8;
+/// How many times one run of the calls may go to another site. It returns to one only while each just names another for its first
+/// write, as when the rows that choose the owner keep changing.
+const VISITS_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Route {
@@ -34,6 +33,10 @@ pub struct Route {
     visited: Vec<SiteId>,
     /// Whether one of those runs has needed more than another site for its first write. No site is then worth a second try.
     is_split: bool,
+    /// The rows that those runs have lacked. The site at which it belongs holds them all.
+    lacked: Vec<Fragment>,
+    /// Whether one of them has come to a write, which tells whose it is.
+    has_come_to_write: bool,
     has_scouted: bool,
     /// What its connection and its node knew when it began. There is none if the site forwards nothing.
     pub memory: Option<Box<Memory>>,
@@ -156,20 +159,33 @@ impl Transaction {
             return false;
         }
         let is_ours = fragment.is_users() && self.location.plan.placement.writers(fragment.owner).contains(&here);
-        let Route { visited, is_split, .. } = &mut self.route;
-        *is_split |= !is_first_write && !visited.is_empty();
-        let next = self.location.plan.destination(here, fragment);
-        let next = next.filter(|site| match is_first_write && !*is_split {
-            true => visited.len() < RETURNS_MAX,
-            false => !visited.contains(site) && visited.len() < VISITS_MAX,
-        });
+        let (route, plan) = (&mut self.route, &self.location.plan);
+        route.is_split |= !is_first_write && !route.visited.is_empty();
+        route.has_come_to_write |= only_to_read.is_none();
+        route.lacked.extend(only_to_read.map(|_| fragment));
+        let may_visit = |site: &SiteId| {
+            route.visited.len() < VISITS_MAX && (is_first_write && !route.is_split || !route.visited.contains(site))
+        };
+        let holds_all = |&site: &SiteId| {
+            let is_real_copy = |&rows| plan.placement.holding(site, rows).is_some_and(|it| it.mode != Mode::Report);
+            route.lacked.iter().all(is_real_copy)
+        };
+        let at_owner = plan.destination(here, fragment).filter(may_visit);
+        // A booking may read its partners' rows before it writes the seller's. A block's plain read is no sign of that.
+        let may_be_third_sites = !route.has_come_to_write
+            && fragment.is_users()
+            && (away.is_some() || self.interactive.is_none())
+            && !at_owner.as_ref().is_some_and(holds_all);
+        let third = may_be_third_sites.then(|| plan.destinations(here).into_iter().filter(may_visit).find(holds_all));
+        let next = third.flatten().map(|site| (site, plan.placement.owner_of(site)));
+        let next = next.or(at_owner.map(|site| (site, fragment.owner)));
         if next.is_none() && !(is_ours && away.is_some()) {
             return false;
         }
-        visited.extend(next);
-        let is_rehearsed = self.route.memory.as_ref().is_some_and(|memory| memory.rehearses);
-        self.route.away =
-            next.map(|site| Away { owner: Some(fragment.owner), only_to_read, is_rehearsed, ..Away::to(site) });
+        route.visited.extend(next.map(|(site, _)| site));
+        let is_rehearsed = route.memory.as_ref().is_some_and(|memory| memory.rehearses);
+        route.away =
+            next.map(|(site, owner)| Away { owner: Some(owner), only_to_read, is_rehearsed, ..Away::to(site) });
         self.request_id_checked_for = None;
         self.interactive.iter_mut().for_each(|interactive| interactive.require_replay());
         true
@@ -276,6 +292,7 @@ impl Transaction {
             if let Stop::NotHeld(copy) = stop {
                 tried.extend(self.location.plan.destination(self.location.site, copy).filter(|_| is_own_write));
             }
+            self.route.has_come_to_write |= is_own_write;
             let guessed = self.route.away.take();
             if is_own_write || !self.follow(&stop, false) {
                 (self.route.visited, self.route.away) = (tried, guessed.filter(|_| !is_own_write));
