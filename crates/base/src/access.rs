@@ -379,6 +379,9 @@ pub struct CatalogUses {
     /// Each with its indexes.
     pub tables: BTreeMap<TableId, Vec<TableId>>,
     pub functions: Vec<FunctionUses>,
+    /// The tables that no statement names: the counters of sequences and, if there are functions, notifications and claims.
+    /// A counter comes with the table whose column it fills, if there is one.
+    pub hidden: BTreeMap<TableId, Option<TableId>>,
 }
 
 /// The tables that a function may use, with all those that it calls.

@@ -201,6 +201,9 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     if program.stays_open.is_some() && !program.commit {
         report.has_notified = notifications::are_pending(access).then_some(());
         crate::claims::make(program, &mut report, access)?;
+    } else if !program.commit && notifications::are_pending(access) {
+        // These rows are discarded with the rest, and show the leader what a lease must cover.
+        Error::apart(notifications::publish(program.seed, program.process_id, access))?.ok();
     }
     if program.commit && matches!(report.end, End::Done) {
         let has_effects = report.has_written || report.needs_leader;

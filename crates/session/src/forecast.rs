@@ -196,8 +196,13 @@ mod tests {
     #[test]
     fn blocks_are_spared_only_while_their_kind_keeps_losing() {
         let (forecast, kind, now) = (Forecast::default(), BlockKind(1), Moment(0));
-        let rehearsal =
-            Arc::new(Rehearsal { program: Program::empty(), rows: Vec::new(), lease: Duration::ZERO, uses: None });
+        let rehearsal = Arc::new(Rehearsal {
+            program: Program::empty(),
+            is_whole: true,
+            rows: Vec::new(),
+            lease: Duration::ZERO,
+            uses: None,
+        });
         let lose = || forecast.note_loss(kind, rehearsal.clone(), now);
         let spared = || std::iter::from_fn(|| forecast.spare(kind, now)).count();
         lose();

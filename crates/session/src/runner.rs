@@ -3,6 +3,7 @@
 //! No decision about a transaction is made here. This is about threads, waits and their limits, and about what a
 //! transaction holds at the leader until it ends.
 
+mod confirming;
 mod entering;
 mod queueing;
 
@@ -23,7 +24,7 @@ use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::locks::Locks;
 use crate::retries::Retries;
 use crate::transaction::{
-    self, AwaitingWindow, Cause, Conclusion, Confirming, Ending, LocalResult, State, Transaction, is_missing_name,
+    self, AwaitingWindow, Cause, Conclusion, Ending, LocalResult, State, Transaction, is_missing_name,
 };
 use crate::validation::{Validations, Verdicts};
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, Watch, errors, request_for};
@@ -70,6 +71,8 @@ pub struct Runner<H: Host> {
     validations: Validations<H::Lease>,
     /// The read for which the statement under way has waited at the leader.
     waited_read: Option<Box<WaitedRead>>,
+    /// How long that statement has waited for copies, and the refusal that names the first of them.
+    copy_wait: Option<Box<(Duration, Refusal)>>,
     /// The limit of the last statement, if that has failed.
     failed_under: Option<TimeLimit>,
     /// Of earlier transactions' indexes that were not yet cleared away when their statements' time ran out.
@@ -122,6 +125,7 @@ impl<H: Host> Runner<H> {
             trips: Default::default(),
             failed_under: None,
             waited_read: None,
+            copy_wait: None,
             ending_leases: Vec::new(),
         }
     }
@@ -190,6 +194,7 @@ impl<H: Host> Runner<H> {
 
     pub async fn finish(&mut self, unfinished: Box<Unfinished>) -> (Conclusion, bool) {
         let Unfinished { state, tried, ending, answered, claimant, may_be_repeat, mut limit } = *unfinished;
+        self.copy_wait = None;
         if !self.ending_leases.is_empty() {
             let half = TimeLimit { timeout: limit.timeout.map(|timeout| timeout / 2), ..limit };
             Box::pin(self.end_leases(half)).await;
@@ -319,8 +324,12 @@ impl<H: Host> Runner<H> {
         if let Some(refused) = self.enter_with_write(&request, *limit).await {
             return refused;
         }
-        request.queueing = self.queue_id.take().map(Queueing::Leave);
-        request.lease = self.retries.expected_back_within(self.has_inherited_place);
+        if let Some(reliance) = &mut request.reliance {
+            reliance.locker = self.queue_id;
+        } else {
+            request.queueing = self.queue_id.take().map(Queueing::Leave);
+            request.lease = self.retries.expected_back_within(self.has_inherited_place);
+        }
         self.submit(request, *limit).await
     }
 
@@ -698,10 +707,14 @@ impl<H: Host> Runner<H> {
             }
             _ => self.watch.waiting(Wait::CatchUp, None),
         };
+        let (since, refusal) = (self.host.now(), too_old.as_ref().map(|(_, refusal, _)| refusal.clone()));
         let waited = match too_old {
             Some((.., Some(awaited))) => self.host.await_copy(awaited, time_left.min(AWAITED_RETRY_INTERVAL)).await,
             _ => self.host.await_view(too_old.as_ref().map(|(view, ..)| view), time_left.min(RETRY_INTERVAL)).await,
         };
+        if let Some(refusal) = refusal {
+            self.copy_wait.get_or_insert_with(|| Box::new((Duration::ZERO, refusal))).0 += self.host.now().since(since);
+        }
         waited.map_err(|Cancelled| errors::cancelled())
     }
 
@@ -729,16 +742,6 @@ impl<H: Host> Runner<H> {
         self.queue_id = matches!(submission.outcome, Outcome::Finished(_)).then_some(id);
         limit.restart_defaults(self.host.now());
         awaiting.resume(submission, self.host.now())
-    }
-
-    async fn confirm(&mut self, confirming: Confirming, limit: &mut TimeLimit) -> State {
-        // That lease would stop the clock that this must wait for.
-        if self.has_inherited_place {
-            self.leave_queues();
-        }
-        let submission = self.submit(confirming.request(self.queue_id), *limit).await;
-        limit.restart_defaults(self.host.now());
-        confirming.resume(submission)
     }
 
     async fn validate(&mut self, indexes: &[Validation], limit: &mut TimeLimit) -> Result<Verdicts> {

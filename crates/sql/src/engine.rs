@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
-use tidemark_base::{Access, CatalogUses, FunctionUses, Stop};
+use tidemark_base::{Access, CatalogUses, FunctionUses, Stop, TableId};
 use tidemark_value::{Context, Shape, Type, Value, Zone};
 
 use crate::catalog::{Catalog, Dependencies, Dependency, Function};
@@ -256,7 +256,13 @@ impl Engine {
             }
             Ok(uses)
         };
-        Ok(CatalogUses { tables, functions: overloads.map(uses_of).collect::<Result<_>>()? })
+        let functions: Vec<_> = overloads.map(uses_of).collect::<Result<_>>()?;
+        let ids: HashMap<_, _> = all_tables.iter().map(|table| (&table.name, table.id)).collect();
+        let sequences = Catalog::new(access).sequences()?.into_iter();
+        let counters = sequences.map(|it| (it.counters, it.owned_by.and_then(|(table, _)| ids.get(&table).copied())));
+        let others = [(TableId::NOTIFICATIONS, None), (TableId::CLAIMS, None)];
+        let others = Vec::from_iter(others.into_iter().filter(|_| !functions.is_empty()));
+        Ok(CatalogUses { tables, functions, hidden: counters.chain(others).collect() })
     }
 
     /// Runs the triggers of a `TRUNCATE`.

@@ -608,7 +608,8 @@ impl Transaction {
             let is_leased = self.is_short() && self.pass.is_none() || earlier.is_some();
             let remedy = if is_leased { Remedy::Lease } else { Remedy::LeaseForLastTry };
             self.program.calls.first().filter(|_| self.schema_changes.is_empty()).map(|first| {
-                let rehearsal = Rehearsal::new(self.cheap_calls(), rows, self.client_time, earlier);
+                let rehearsal =
+                    Rehearsal::new((self.cheap_calls(), !self.has_unanswered()), rows, self.client_time, earlier);
                 Box::new(RetryHint { first: first.statement.clone(), remedy: remedy(Arc::new(rehearsal)) })
             })
         };
@@ -641,6 +642,12 @@ impl Transaction {
             Some(Remedy::Lease(it) | Remedy::LeaseForLastTry(it)) if !self.is_read_only() => Some(it),
             _ => self.earlier_rehearsal.as_ref(),
         }
+    }
+
+    /// Whether it must go on to its COMMIT although it has lost. The next try is the last, and its lease covers only what an
+    /// earlier one has come to.
+    fn must_show_all_calls(&self) -> bool {
+        self.rehearsal().is_some_and(|earlier| !earlier.has_rest_of(&self.program))
     }
 
     /// If it retries a block that wrote, and so asks for a lease before it reads: how it asks.

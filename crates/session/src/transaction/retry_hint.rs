@@ -47,6 +47,8 @@ pub enum Remedy {
 pub struct Rehearsal {
     /// The failed block's calls, but for costly ones. The leader runs them, without effect, to see what they read and write.
     pub program: Program,
+    /// Whether the block had come to its COMMIT.
+    pub is_whole: bool,
     /// The rows that it wrote or selected FOR UPDATE. A rehearsal has the old parameters, so it may not get as far.
     pub rows: Vec<Bytes>,
     pub lease: Duration,
@@ -58,7 +60,7 @@ impl Rehearsal {
     /// For a failed block that wrote. If it was itself a retry, it has had the `earlier` one, and has most likely outlasted
     /// its lease. If it failed sooner than the try before it, that one's calls say more. `rows` includes the earlier ones.
     pub(super) fn new(
-        program: Program,
+        (program, is_whole): (Program, bool),
         (rows, uses): (Vec<Bytes>, RowUses),
         client_time: Duration,
         earlier: Option<&Self>,
@@ -66,7 +68,13 @@ impl Rehearsal {
         let lease = if earlier.is_some() { Duration::MAX } else { LEASE_PER_CLIENT_TIME * client_time };
         let uses = (earlier.is_none() && uses != RowUses::default()).then(|| Box::new(uses));
         let longer = earlier.filter(|earlier| continues(&earlier.program, &program));
-        Self { program: longer.map_or(program, |earlier| earlier.program.clone()), rows, lease, uses }
+        let (program, is_whole) = longer.map_or((program, is_whole), |it| (it.program.clone(), it.is_whole));
+        Self { program, is_whole, rows, lease, uses }
+    }
+
+    /// Whether it has all the calls that a block would make after those of `program`.
+    pub(super) fn has_rest_of(&self, program: &Program) -> bool {
+        self.is_whole && continues(&self.program, program)
     }
 
     /// For other blocks of the same kind. A row that the `earlier` one did not have, such as its own seat, is unlikely to be theirs,
@@ -77,7 +85,7 @@ impl Rehearsal {
             let is_open = |key: &&Bytes| uses.blind.contains(key) || !earlier.rows.contains(key);
             uses.blind = rows.iter().filter(is_open).cloned().collect();
         }
-        Self { program: self.program.clone(), rows, lease: self.lease, uses: Some(uses) }
+        Self { program: self.program.clone(), rows, uses: Some(uses), ..*self }
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, Stop, encoding};
-use tidemark_core::{Finished, Outcome, ReadRequest, Refusal, Request, RowUses, Wait};
+use tidemark_core::{Finished, Outcome, ReadRequest, Refusal, Reliance, Request, RowUses, Wait};
 use tidemark_executor::{Answer, End, Program, Report, Statement, errors::is_accidental};
 use tidemark_sql::{Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError};
@@ -310,10 +310,14 @@ impl Queueing {
         };
         let transaction = &mut *self.execution.transaction;
         match (turn, self.run) {
-            (Some(turn), Some(_))
+            (Some(turn), Some(run_before))
                 if transaction.leased_retry().is_none()
                     && let Ok(report @ Report { end: End::Changed { .. }, .. }) = encoding::decode(&turn.answer) =>
             {
+                let is_for_update = run_before.report.answers.iter().any(|it| !it.notes.for_update.is_empty());
+                if is_for_update && transaction.must_show_all_calls() {
+                    return self.execution.conclude(run_before);
+                }
                 // What it has lost to may be another attempt under its own request id.
                 let (run, rights) = (FinishedRun { report, receipt: Receipt::of_leader(turn) }, self.execution.rights);
                 return self.execution.check_request_id(run, rights);
@@ -453,6 +457,10 @@ impl Execution {
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
         let confirmed = self.transaction.confirmed_by_window();
+        // A retry that only comes for its claims keeps its lease, which this names.
+        let keeps_lease = self.ending == Ending::StayOpen && self.transaction.leased_retry().is_some();
+        let reliance = (keeps_lease && forward_to.is_none())
+            .then(|| Box::new(Reliance { reads: Default::default(), locker: None, may_read_more: None }));
         let Transaction { program, interactive, location, demands, early_answers, route, .. } = &mut *self.transaction;
         program.is_redirected = route.has_left().then_some(());
         let request_id = request_id.map(|it| it.after(early_answers.clone()));
@@ -470,6 +478,7 @@ impl Execution {
             is_under_way,
             yields,
             confirmed,
+            reliance,
             // One that stays open commits only its claims, but it may turn out to repeat a commit.
             awaits_standby: demands.awaits_standby && (program.commit || program.request_id.is_some()),
             has_claims: (program.stays_open.is_some() || program.has_claims_from(0)).then_some(()),

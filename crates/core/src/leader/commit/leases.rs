@@ -233,7 +233,7 @@ impl Leases {
     }
 
     /// The same, if that lease stops the clock. A request for deferred rows counts as a COMMIT does. One that confirms a block's
-    /// reads must not wait for the clock under any lease.
+    /// reads or takes its claims must not wait for the clock under any lease.
     pub fn clock_stopped_at(&self, it: &Transaction) -> Option<Arrival> {
         if let Some(reliance) = &it.reliance {
             return self.leases.get(&reliance.locker?)?.asked_at;
@@ -292,7 +292,7 @@ impl Leases {
     /// lease waits only for retries. A writer runs as soon as the lease has ended, ahead of the next block in line. It may then meet a lease on
     /// another of its rows, so it gives way to only about two, and then only to a few of blocks that have lost twice.
     pub fn blocker(&mut self, now: Moment, it: &mut Transaction, ran: &Ran) -> Option<Blocker> {
-        let own = it.locker().and_then(|locker| self.leases.get(&locker));
+        let own = it.locker().or_else(|| it.reliance.as_ref()?.locker).and_then(|locker| self.leases.get(&locker));
         let conflicts = |lease: &Lease| match it.joining() {
             Some((_, rows)) if own.is_none_or(|own| own.has_deferred) => {
                 !own.is_some_and(|own| std::ptr::eq(own, lease)) && lease.is_at_odds_with(it, rows, &ran.reads)

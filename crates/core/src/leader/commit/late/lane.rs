@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Lane, Position, Span};
+use tidemark_base::{Fragment, Lane, Position, Span, TableId};
 use tidemark_wire::promises::Sites;
 
 use super::fences::LateFences;
@@ -71,7 +71,7 @@ impl LateLane {
         leases: &Leases,
         waiting: &mut Waiting,
     ) -> Result<LateNeeds, Decision> {
-        let mut written: SmallVec<_> = ran.writes.fragments().collect();
+        let mut written: SmallVec<[Fragment; 4]> = ran.writes.fragments().collect();
         if !ran.ranges().is_empty() {
             written.extend(ran.ranges().iter().map(Span::fragment));
             written.sort_unstable();
@@ -94,6 +94,11 @@ impl LateLane {
             written.extend(queued.iter().map(|key| Fragment::of(key)).chain(whole.iter().copied()));
             written.sort_unstable();
             written.dedup();
+        }
+        if matches!(&written[..], [only] if only.table == TableId::CLAIMS)
+            && ran.reads.has_late_rows(&self.context, &env.pending.frontier)
+        {
+            self.terms.note_claims(env.now, &env.pending.frontier);
         }
         self.terms.note_writes(env.now, &written, leases, env.pending);
         let frontier = &env.pending.frontier;

@@ -48,10 +48,9 @@ impl LateNeeds {
                     (needs.writes_late, needs.from) = (true, needs.from.max(late.from));
                     needs.ungranted = needs.ungranted.or((!late.missing.is_empty()).then_some(late.id));
                     needs.ungranting.extend_from_slice(&late.missing);
-                    // A last try may change the summary of a row that its rehearsal has only locked.
-                    let is_only_locked = |key: &Bytes| Fragment::of(key) == fragment && !ran.discarded.contains(key);
+                    // A last try may sell out a row that its rehearsal has only locked, or has given an earlier try's value.
                     match late.summary {
-                        Some(_) if is_last_try && queued.iter().any(is_only_locked) => None,
+                        Some(_) if is_last_try && queued.iter().any(|key| Fragment::of(key) == fragment) => None,
                         Some(_) => ran.summary_changes.within(own, fragment),
                         None => Some(&[][..]),
                     }

@@ -5,12 +5,14 @@
 //! early, since its mark is then far ahead and no reader ever waits for it.
 //!
 //! An index belongs in its table's lane, or every write of the table would span both. The choice lists a new one only after
-//! some seconds, so until the next choice it goes by the tables that it is written with.
+//! some seconds, so until the next choice it goes by the tables that it is written with. So do notifications and claims,
+//! if no function has had them listed.
 //!
 //! A fragment keeps its terms while a block's last try has a lease on any of its rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_base::{Fragment, Keys, Lane, LanePolicy, LayoutId, Moment, Position, Summary, TableId, Tick};
 use tidemark_wire::promises::LateFragment;
@@ -24,12 +26,18 @@ use crate::rules::binds_through;
 use crate::rules::witnessed::hides_writes;
 use crate::site::Frontier;
 
+/// Notifications and claims that have been written within this time stay late through a new choice, which could otherwise come
+/// between a block's tries.
+const KEPT_FOR: Duration = Duration::from_secs(10);
+const HIDDEN: [TableId; 2] = [TableId::NOTIFICATIONS, TableId::CLAIMS];
+
 pub(in crate::leader) struct Terms {
     context: Arc<Context>,
     /// When to ask again for grants that have not come. One may have been lost to a reseed.
     repeat_at: Moment,
-    /// The indexes that are late although the choice does not list them, each with the date of that choice.
-    new_indexes: BTreeMap<TableId, Position>,
+    /// The indexes and hidden tables that are late although the choice does not list them, each with the date of that choice,
+    /// and when it was last written.
+    new_indexes: BTreeMap<TableId, (Position, Moment)>,
     /// The fragments whose new terms wait for the witnesses, and since when.
     intended: BTreeMap<Fragment, (IntentClaim, Moment)>,
     /// The date of the last choice for which it has moved fragments unasked.
@@ -60,10 +68,19 @@ impl Terms {
         let choice = &pending.frontier.choice;
         let tables = || written.iter().map(|it| it.table).filter(|table| table.layout >= LayoutId::PRIVATE);
         let unlisted = || tables().filter(|table| !choice.late.contains_key(table));
-        if unlisted().all(TableId::is_index) && tables().any(|table| choice.late.contains_key(&table)) {
-            self.new_indexes.extend(unlisted().map(|index| (index, choice.made)));
+        if unlisted().all(|table| table.is_index() || HIDDEN.contains(&table))
+            && tables().any(|table| choice.late.contains_key(&table))
+        {
+            self.new_indexes.extend(unlisted().map(|index| (index, (choice.made, now))));
         }
         written.iter().for_each(|&fragment| self.note_write(now, fragment, leases, pending));
+    }
+
+    /// A block that uses late rows is about to take claims, which are all that this run writes.
+    pub fn note_claims(&mut self, now: Moment, frontier: &Frontier) {
+        if !frontier.choice.late.contains_key(&TableId::CLAIMS) {
+            self.new_indexes.insert(TableId::CLAIMS, (frontier.choice.made, now));
+        }
     }
 
     fn note_write(&mut self, now: Moment, fragment: Fragment, leases: &Leases, pending: &mut Pending) {
@@ -96,7 +113,10 @@ impl Terms {
         }
         self.move_unasked(now, leases, pending);
         let frontier = &pending.frontier;
-        self.new_indexes.retain(|&index, made| *made == frontier.choice.made && !frontier.is_dropped(index));
+        self.new_indexes.retain(|&index, &mut (made, written)| {
+            let is_kept = HIDDEN.contains(&index) && now.since(written) < KEPT_FOR;
+            (made == frontier.choice.made || is_kept) && !frontier.is_dropped(index)
+        });
         let late_count = frontier.own.late.len();
         for fragment in Vec::from_iter(self.intended.keys().copied()) {
             self.note_write(now, fragment, leases, pending);

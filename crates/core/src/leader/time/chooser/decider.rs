@@ -140,6 +140,9 @@ impl Decider {
                 (current.late, current.candidates) = (late.into(), candidates.into());
             }
         }
+        let is_written = |table| self.workload.shapes.keys().any(|shape| shape.writes.contains(&table));
+        awaiting.foresight.add_hidden(Arc::make_mut(&mut current.late), is_written);
+        Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));
         self.fade();
         current.stretch = Some(self.stretch.look(current.stretch())).filter(|&steps| steps > 0);
         current.sampled =

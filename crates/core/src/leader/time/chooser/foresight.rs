@@ -3,6 +3,8 @@
 //! The late lane gets the [unawaited](super::awaiting) tables, and whatever a function writes together with them. It gets the tables
 //! that no other site holds as well, unless a function writes them in the early lane. With one lane their writes were local, and so they stay.
 //!
+//! So it is with the *hidden* tables, which any write may bring with it: notifications, claims and the counters of sequences.
+//!
 //! It is only a start. Once samples show what writers read of other sites, the [decider](super::decider) goes by those.
 
 use std::collections::BTreeSet;
@@ -18,6 +20,8 @@ pub(super) struct Foresight {
     pub late: LateTables,
     /// The tables that belong in the early lane, if there are two.
     pub early: BTreeSet<TableId>,
+    /// The hidden tables, in the order in which they get room in the late lane. They are listed even if nothing calls for it.
+    pub hidden: Vec<TableId>,
 }
 
 impl Foresight {
@@ -37,7 +41,15 @@ impl Foresight {
         let is_written =
             |functions: &[&FunctionUses], table: &TableId| functions.iter().any(|it| it.writes.contains(table));
 
-        let mut foresight = Self::default();
+        let is_needed = |table: &TableId| has_verdict(table, true) || is_written(&in_late, table);
+        let is_needed = |table: &TableId| match uses.hidden.get(table) {
+            Some(Some(filled)) => is_needed(filled),
+            _ => [TableId::NOTIFICATIONS, TableId::CLAIMS].contains(table) || is_needed(table),
+        };
+        let mut hidden = Vec::from_iter(uses.hidden.keys().copied());
+        hidden.sort_by_key(|table| !is_needed(table));
+
+        let mut foresight = Self { hidden, ..Self::default() };
         for (table, indexes) in &uses.tables {
             let with_indexes = [table].into_iter().chain(indexes).copied();
             let is_late = has_verdict(table, true) || is_written(&in_late, table);
@@ -64,15 +76,29 @@ impl Foresight {
             LanePolicy::Auto => (is_declared || !takes_turns) && !plan.longest_trip().is_zero(),
         };
         if !pays || !foresight.late.keys().any(|table| has_verdict(table, true)) {
-            return Self::default();
+            return Self { hidden: foresight.hidden, ..Self::default() };
         }
+        foresight.late.extend(foresight.hidden.iter().map(|&table| (table, None)));
         // What does not fit is left to the samples, and the tables that no other site holds are the first to go.
         while foresight.late.len() > LISTED_MAX {
-            let is_needed = |table: &&TableId| has_verdict(table, true) || is_written(&in_late, table);
-            let spare = *foresight.late.keys().rev().min_by_key(is_needed).expect("there are many");
+            let worth = |table: &&TableId| (is_needed(table), !uses.hidden.contains_key(table));
+            let spare = *foresight.late.keys().rev().min_by_key(worth).expect("there are many");
             foresight.late.remove(&spare);
         }
         foresight
+    }
+
+    /// Samples say nothing of a hidden table until a write of it has committed, and that write would span both lanes. So one
+    /// that is not `is_written` joins the `late` tables. But none keeps up two lanes by itself.
+    pub fn add_hidden(&self, late: &mut LateTables, is_written: impl Fn(TableId) -> bool) {
+        if late.keys().all(|&table| self.hidden.contains(&table) && !is_written(table)) {
+            return late.clear();
+        }
+        for &table in self.hidden.iter().filter(|&&table| !is_written(table)) {
+            if late.len() < LISTED_MAX {
+                late.entry(table).or_default();
+            }
+        }
     }
 
     /// Brings `late` in line, and leaves it the tables of which this says nothing.
@@ -106,6 +132,8 @@ mod tests {
     const SLOTS_INDEX: TableId = private(TableId::INDEX | 4);
     const PLAN_LOG: TableId = private(5);
     const NOTES: TableId = private(6);
+    const SLOT_NUMBERS: TableId = private(TableId::INDEX | 7);
+    const HIDDEN: [TableId; 3] = [TableId::NOTIFICATIONS, TableId::CLAIMS, SLOT_NUMBERS];
 
     const fn private(serial: u32) -> TableId {
         TableId { layout: LayoutId::PRIVATE, serial }
@@ -129,17 +157,29 @@ mod tests {
         let book = FunctionUses { writes: [SAILINGS, SLOTS].into(), needs, ..FunctionUses::default() };
         let replan = FunctionUses { writes: [PLANS, PLAN_LOG].into(), ..FunctionUses::default() };
         let tables = [PLANS, SAILINGS, PLAN_LOG, NOTES].map(|table| (table, Vec::new())).into_iter();
+        let tables = tables.chain([(SLOTS, vec![SLOTS_INDEX])]).collect();
         let uses =
-            CatalogUses { tables: tables.chain([(SLOTS, vec![SLOTS_INDEX])]).collect(), functions: vec![book, replan] };
+            CatalogUses { tables, functions: vec![book, replan], hidden: HIDDEN.map(|table| (table, None)).into() };
         Foresight::new(&plan, &uses, &[(PLANS.layout, false), (SAILINGS.layout, true)].into())
     }
 
     #[test]
     fn all_that_a_booking_writes_is_late_and_so_is_a_private_table_that_no_early_function_writes() {
         let has_room = Summary::from_iter([(1, Detail::Clamped { low: 0, high: 1 })]);
-        let Foresight { late, early } = foresee(Some(has_room.clone()), LanePolicy::Auto);
+        let Foresight { mut late, early, .. } = foresee(Some(has_room.clone()), LanePolicy::Auto);
+        assert_eq!(HIDDEN.map(|table| late.remove(&table)), [Some(None), Some(None), Some(None)]);
         assert_eq!(late, [(SAILINGS, Some(has_room)), (SLOTS, None), (SLOTS_INDEX, None), (NOTES, None)].into());
         assert_eq!(early, [PLANS, PLAN_LOG].into());
+    }
+
+    #[test]
+    fn hidden_tables_join_lanes_that_samples_have_chosen_unless_the_samples_speak_of_them() {
+        let (foresight, mut late) = (foresee(None, LanePolicy::Auto), LateTables::from([(SAILINGS, None)]));
+        foresight.add_hidden(&mut late, |table| table == TableId::CLAIMS);
+        assert_eq!(late, [SAILINGS, TableId::NOTIFICATIONS, SLOT_NUMBERS].map(|table| (table, None)).into());
+        late.remove(&SAILINGS);
+        foresight.add_hidden(&mut late, |_| false);
+        assert_eq!(late, LateTables::new());
     }
 
     #[test]
