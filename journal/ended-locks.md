@@ -8,7 +8,7 @@ notices only a changed answer. So two blocks that used a row as a mutex both com
 | Make each plain lock a claim | A trip and a commit for each statement. |
 | Make the line's places binding | They have no strengths, cover 64 rows, and are given by each node on its own word. Forwarded blocks have none. |
 | Rewrite the locked row at COMMIT | Its `_version` and its change feed would show that, and two shares would conflict. |
-| Write a mark in a private table at COMMIT | My first plan. That table has a lane of its own, so a local booking could come to wait for the other clock. Marks would need sweeping too. |
+| Write a mark in a private table at COMMIT | Our first plan. That table has a lane of its own, so a local booking could come to wait for the other clock. Marks would need sweeping too. |
 | **Keep the marks in the leader's memory** | Chosen. |
 
 A call keeps only the position as of which it was given its locks. The replay finds the rows again, and the leader compares them with the locks of

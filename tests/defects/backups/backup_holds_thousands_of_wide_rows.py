@@ -1,7 +1,7 @@
 """If wide rows follow narrow ones, `backup` holds up to 4,096 of them in memory twice over, and dies where that is more than it has.
 
 Class: crash
-Promise: O1, docs/backups.md: "Only the disk bounds its size". A table whose newer rows have a scan of 2 MB needs about 18 GB.
+Promise: docs/backups.md: "Only the disk bounds its size". A table whose newer rows have a scan of 2 MB needs about 18 GB.
 Cause: `Pages::advance` in crates/tidemark/src/commands/backup/pages.rs sizes a page only by the rows of the page before. The fall-back in
   `take::run` waits for `54000`, but the node puts a large answer on its disk and sends it all. `Reader::rows` collects the whole answer.
 Right outcome: the backup is saved within 256 MiB, as it is in the control, whose rows are the same but with the wide ones first.

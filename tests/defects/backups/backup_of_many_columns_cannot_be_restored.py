@@ -1,7 +1,7 @@
 """With about 180,000 columns in all, `backup` and `restore --check` call a backup whole, and `restore` can never load a row of it.
 
 Class: loss
-Promise: O2 and O3, docs/backups.md: "Only the disk bounds its size", and `backup` fails "If something would not come back as it is".
+Promise: docs/backups.md: "Only the disk bounds its size", and `backup` fails "If something would not come back as it is".
   docs/limits.md has no limit on tables or columns in all. These tables are wide only for speed.
 Cause: `Destination::ask` in crates/tidemark/src/commands/load/destination.rs reads `pg_constraint` before each table's first batch.
   `Inspector::rows` (crates/sql/src/system/mod.rs) charges 1,500 bytes for every column of every table, so that gets `54000` once

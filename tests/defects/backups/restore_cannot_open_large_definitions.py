@@ -1,7 +1,7 @@
 """`restore` opens 32 tables in one change of the schema. If their definitions pass 16 MiB together, it never ends, and all stay closed.
 
 Class: promise
-Promise: O2 and O3, docs/backups.md: `backup` fails "If something would not come back as it is", and a restore that stops "resumes".
+Promise: docs/backups.md: `backup` fails "If something would not come back as it is", and a restore that stops "resumes".
   docs/limits.md allows 16 MiB of schema in a transaction. Each of these tables has 0.6 MB, in a CHECK with a list of codes.
 Cause: `Rebuild::open_to_writers` in crates/tidemark/src/commands/backup/schema.rs alters `TABLES_OPENED_AT_ONCE` tables together, which
   writes each whole definition again. It does not halve on `54000`, and the rehearsal of `backup` leaves that step out.

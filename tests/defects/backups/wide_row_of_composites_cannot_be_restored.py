@@ -1,7 +1,7 @@
 """A row with 50 MB of `bytea` inside composite values is accepted, and no backup can bring it back. In plain columns it comes back.
 
 Class: loss
-Promise: O1 and docs/backups.md: "A single row may take 72 MiB". docs/limits.md lets a transaction write 64 MiB. From that row on,
+Promise: docs/backups.md: "A single row may take 72 MiB". docs/limits.md lets a transaction write 64 MiB. From that row on,
   every `backup` exits non-zero, and `restore` leaves the row out.
 Cause: `encode` in crates/tidemark/src/commands/load/binary.rs sends each composite value as text, even in its binary form.
   So the row goes as 100 MB of hexadecimal, which is over `ROW_BYTES_MAX`.

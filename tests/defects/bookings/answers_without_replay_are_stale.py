@@ -1,7 +1,7 @@
 """Answers that no COMMIT replays go by another port's row as it was before a change that had been answered.
 
 Class: wrong
-Promise: C10, docs/freshness.md: "A transaction that can write sees all that any site had answered before it started."
+Promise: docs/freshness.md: "A transaction that can write sees all that any site had answered before it started."
 Cause: only the run in which a write had changed nothing was confirmed, and report copies were left out of that.
 Right outcome: each block is shown the new number. Only rows that are read after their statement's answer may get `40001` instead.
 """

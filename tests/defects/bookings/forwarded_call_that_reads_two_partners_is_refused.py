@@ -1,7 +1,7 @@
 """A booking for port A that is sent from B gets `55T03` if it first reads two partners' plans, although A holds both.
 
 Class: promise
-Promise: C47 and C48. docs/forwarding.md: "An application can connect to its nearest port and write any one owner's rows", and "Nothing
+Promise: docs/forwarding.md: "An application can connect to its nearest port and write any one owner's rows", and "Nothing
 changes in the SQL". It asks only that the owner hold all that is read.
 Cause: `Transaction::follow` in crates/session/src/transaction/route.rs. B lacks C's plan, and so guesses that the call belongs at C.
 C lacks B's plan, and sends it back. Neither run gets as far as the write, so A, which holds both, is never tried.

@@ -1,7 +1,7 @@
 """A call that chooses its owner by a row that keeps changing gets `42501`, although each of its branches writes only one site's rows.
 
 Class: promise
-Promise: C47, docs/forwarding.md: "a function that sells at one port, or else joins a waiting list at another".
+Promise: docs/forwarding.md: "a function that sells at one port, or else joins a waiting list at another".
 Cause: a transaction was never sent twice to one site, since a refusal did not say whether the run had written anything there.
 Right outcome: each call orders at one of them. One that does write at both sites still gets `42501`, in either order, and has no effect.
 """

@@ -1,7 +1,7 @@
 """A command that comes behind a failing statement closes a portal or a cursor, although the error should have it skipped.
 
 Class: promise
-Promise: S5 and S10, docs/drivers.md: pipelines work as in PostgreSQL, which ignores all messages from an error up to the Sync.
+Promise: docs/drivers.md: pipelines work as in PostgreSQL, which ignores all messages from an error up to the Sync.
 Cause: the session carried the command out at once, while the statement before it had yet to run.
 Right outcome: after ROLLBACK TO, the portal and the cursor each give their second row.
 """

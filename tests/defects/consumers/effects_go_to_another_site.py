@@ -1,7 +1,7 @@
 """A transaction that has been sent to another site notifies or claims there, where its own site's listeners and workers never learn of it.
 
 Class: wrong
-Promise: S47 and S51, docs/queues.md: "workers on any node get different rows", and "Every listener at the site hears them".
+Promise: docs/queues.md: "workers on any node get different rows", and "Every listener at the site hears them".
 Cause: an owner took notifications from a transaction that had come only to read, and claims on any group's row that it writes.
 Right outcome: those are refused. A forwarded write notifies at its owner, also if it finds no row, and claims at the usual member.
 """

@@ -1,7 +1,7 @@
 """RETURNING needs SELECT exactly if it reads a column of the written row.
 
 Class: security
-Promise: S81, docs/roles.md: "Statements need what they need in PostgreSQL."
+Promise: docs/roles.md: "Statements need what they need in PostgreSQL."
 Cause: any RETURNING demanded SELECT. This holds the narrower rule to each way of reading the row.
 Right outcome: a list that reads the row gets `42501`, and any other is answered.
 """

@@ -1,7 +1,7 @@
 """With 1,000 groups, `check` always fails on a healthy, idle cluster, and leaves many of their rows uncompared.
 
 Class: promise
-Promise: O50, docs/runbook-data.md: `check` compares all copies. The cluster file takes 10,000 groups. The error blames a node that is
+Promise: docs/runbook-data.md: `check` compares all copies. The cluster file takes 10,000 groups. The error blames a node that is
   "down or behind", and every node is up. `check --release` needs the same comparison.
 Cause: `Pass::concurrency` (crates/core/src/compare/coordinator.rs) starts the walks of all owners at once, and a node answers
   `Unavailable` beyond `TASKS_MAX`, 256 (responder.rs). A walk has three tries, 250 ms apart, and then skips the rest of its table.

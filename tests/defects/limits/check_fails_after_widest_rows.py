@@ -1,7 +1,7 @@
 """While a few rows of 64 MB are in a table's change feed, `check` fails on a healthy, idle cluster, and blames its nodes.
 
 Class: promise
-Promise: O50, docs/runbook-data.md: `check` compares all copies. docs/limits.md allows such rows. The error says "down or behind".
+Promise: docs/runbook-data.md: `check` compares all copies. docs/limits.md allows such rows. The error says "down or behind".
 Cause: `Reader::seek_wanted_tick`, under `read_feed` in crates/core/src/site, whose binary search loads a whole page of the feed,
   here one row, at each of its steps. The thread `compare` was seen to compute for over 7 s with one such row. A round ends after about
   4 s (`Walk::begin_round`, crates/core/src/compare/walk.rs), and the questions that have timed out still queue before the next tries.

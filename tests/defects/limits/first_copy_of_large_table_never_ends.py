@@ -2,7 +2,7 @@
 
 Class: promise
 Promise: docs/replication.md: "It copies the rows, and then follows them", and "To get the whole network, subscribe to one site
-that holds it all".   That page has no limit of size, and none of its steps sets a timeout. The brief has 600 million records.
+that holds it all". That page has no limit of size, and none of its steps sets a timeout.
 Cause: the first copy is one `COPY ... TO STDOUT`, which is computed to its end before a row is sent.
 `Runner::run_in_background`
   (crates/session/src/runner.rs) gives it the 30 s of `Limits::run_time_max`, also on a replication connection, where a

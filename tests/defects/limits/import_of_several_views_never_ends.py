@@ -1,7 +1,7 @@
 """`import` refreshes all materialized views in the one transaction that adds the foreign keys, so views that each fit stop it for good.
 
 Class: promise
-Promise: O41, docs/moving.md: "It changes nothing if ... a statement is refused", and "If an import stops, run the same command again".
+Promise: docs/moving.md: "It changes nothing if ... a statement is refused", and "If an import stops, run the same command again".
   The dry run passes. The import loads all rows, gets `54000` at every run, and leaves open tables with no foreign key or trigger.
 Cause: `Import::carry_out` in crates/tidemark/src/commands/import/mod.rs sends all of `after_rows` as one transaction, and `kind_of`
   (dump.rs) puts each REFRESH there. So the views together must fit in 64 MiB. The rehearsal refreshes them while they are empty.

@@ -1,7 +1,7 @@
 """With 150 groups and 1,000 listed tables, `retire --lost` never ends: the survivors refuse its messages, and drop their connections.
 
 Class: promise
-Promise: O23, docs/lost-port.md: `retire` "can be run again", and needs only half the ports. The cluster file takes 1,000 tables and
+Promise: docs/lost-port.md: `retire` "can be run again", and needs only half the ports. The cluster file takes 1,000 tables and
   10,000 groups, and `up` starts this one. The removal, which cannot be undone, may pass first and leave the groups' rows sealed.
 Cause: each proposal of the retirement has whole plans, and `Loss` (crates/base/src/placement/retiring.rs) has entries for each table and
   owner. `check_weight` (crates/base/src/encoding.rs) takes it for a dishonest message: "its ... bytes have too many items". The

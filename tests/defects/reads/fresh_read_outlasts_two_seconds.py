@@ -1,7 +1,7 @@
 """Beside a slow port, a small read under `max_lag = 0` waits for over 3 s, although waits for other nodes end after 2 s in all.
 
 Class: promise
-Promise: C69. docs/limits.md: "Without `statement_timeout`, a statement's waits for other nodes end after 2 s in all." Its exceptions are
+Promise: docs/limits.md: "Without `statement_timeout`, a statement's waits for other nodes end after 2 s in all." Its exceptions are
 large writes and DDL.
 Cause: each state of the transaction gets its own 2 s. `Running` first waits for the copy, and only then does `Transaction::doubt`
 (crates/session/src/transaction/states/confirming.rs) have the leader ask the writer, with a new deadline from `Gateway::submit`.

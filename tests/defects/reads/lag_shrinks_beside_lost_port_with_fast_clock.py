@@ -1,7 +1,7 @@
 """Once a port whose clock is 8 s fast is cut off, the others understate their lag by an eighth, and `max_lag` passes an older view.
 
 Class: wrong
-Promise: B4, C15, C16 and C29: "Reads continue from the local prefix, which reports how far behind it is." docs/failures.md:
+Promise: "Reads continue from the local prefix, which reports how far behind it is." docs/failures.md:
 "Lags allow for clocks that differ ... and so do `max_lag` and the WARNING". It excuses only three pings after a jump, and no clock jumps here.
 Cause: `NetworkTime::follow_wall` in crates/core/src/network_time.rs. The sites' time follows the fastest clock. When that is no
 longer heard, the time runs an eighth slow until it is back at the wall clock, which may be 10 s behind.

@@ -1,7 +1,7 @@
 """Under `max_lag = 0`, a follower's query misses a write that its own site has acknowledged, if another port's clock is 100 ms fast.
 
 Class: wrong
-Promise: C16. docs/freshness.md: "`0` is the present, for which the site's leader confirms the reads as for a write". docs/failures.md:
+Promise: docs/freshness.md: "`0` is the present, for which the site's leader confirms the reads as for a write". docs/failures.md:
 "`max_lag = 0` and `tidemark.after` need no clock."
 Cause: `Transaction::doubt` in crates/session/src/transaction/states/confirming.rs asks the leader only if the query has read a copy, and
 `Run::note_copy_read` leaves out the site's own rows. So those go only by the follower's time (`View::is_recent_enough`), which trails
