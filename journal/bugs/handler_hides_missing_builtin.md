@@ -8,6 +8,6 @@
 
 **Fix.** A test calls each of the 3,000 forms in PostgreSQL's catalog, and demands that none gets `42883`. The names, nearly 1,900, that did are in `missing.txt`.
 
-**Cost.** A mistaken call of a name that we have only in part, such as `length(1)`, gets `0A000` where PostgreSQL gives `42883`.
+**Cost.** A mistaken call of a name that we have only in part, such as `btrim(1, 2)`, gets `0A000` where PostgreSQL gives `42883`.
 
 **Test.** `tests/defects/sql/handler_hides_missing_builtin.py`, and `engine/missing_functions.rs`.

@@ -8,6 +8,8 @@
 
 **Fix.** Every transaction that allows no lag has the leader confirm it once, as the manual says.
 
+**What failed.** A node with a nearly full disk refused the question as it does a write, which `tidemark/node` caught. A request now says when it only asks.
+
 **Cost.** Such a read of the site's own rows pays one round trip within the site.
 
 **Test.** `tests/defects/reads/max_lag_zero_misses_own_sites_write.py`.

@@ -144,6 +144,17 @@ impl NetworkTime {
         }
     }
 
+    pub fn lost(self) -> Option<(Duration, Tick)> {
+        Some(self.eased).filter(|(lost, _)| !lost.is_zero())
+    }
+
+    /// A node that has just started takes over what the site's time has [lost](Self::lost) too.
+    pub fn hear_member(&mut self, now: Moment, time: Tick, lost: Option<(Duration, Tick)>) {
+        let is_first = !self.is_shared;
+        self.hear(now, time, Duration::ZERO);
+        self.eased = lost.filter(|_| is_first).unwrap_or(self.eased);
+    }
+
     /// Keeps up with a wall clock that gains on the monotonic one. Otherwise the next node to start would bring the
     /// whole gain at once, and distant sites, which hear of it late, would understate their lag from then on.
     ///

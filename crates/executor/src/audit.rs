@@ -53,6 +53,8 @@ pub(crate) struct Written {
     undone: Undone,
     pub has_rows: bool,
     pub has_any: bool,
+    /// The same, without a write that has stopped the run.
+    pub has_stored: bool,
     rows: u64,
     /// See [`Report::large_writes`].
     pub large: Vec<(usize, u64)>,
@@ -65,12 +67,20 @@ pub fn is_large_write(rows: u64, rows_in_transaction: u64) -> bool {
 
 impl Written {
     pub fn new(calls: &[Call]) -> Self {
-        Self { undone: Undone::of(calls), has_rows: false, has_any: false, rows: 0, large: Vec::new() }
+        Self {
+            undone: Undone::of(calls),
+            has_rows: false,
+            has_any: false,
+            has_stored: false,
+            rows: 0,
+            large: Vec::new(),
+        }
     }
 
     pub fn note(&mut self, call: usize, guard: &Guard) {
         self.has_rows |= guard.has_written_rows;
         self.has_any |= guard.has_written_any;
+        self.has_stored |= guard.has_stored || guard.has_written_schema;
         if self.undone.has(call) {
             return;
         }

@@ -43,6 +43,8 @@ pub struct Guard<'a> {
     /// Whether it has let through a write to anything but the schema.
     pub has_written_rows: bool,
     pub has_written_any: bool,
+    /// The same, without a write that has stopped the run.
+    pub has_stored: bool,
     pub has_written_schema: bool,
     /// The same for the session's own part of the catalog.
     pub has_defined_temporary: bool,
@@ -86,6 +88,7 @@ impl<'a> Guard<'a> {
             has_denied_schema: false,
             has_written_rows: false,
             has_written_any: false,
+            has_stored: false,
             has_written_schema: false,
             has_defined_temporary: false,
             rows_written: 0,
@@ -372,22 +375,22 @@ impl Access for Guard<'_> {
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
         let key = self.stored(key);
-        in_storage(|| self.writable_at(&key)?.put(key, value))
+        in_storage(|| self.writable_at(&key)?.put(key, value)).inspect(|_| self.has_stored = true)
     }
 
     fn put_moved(&mut self, key: Bytes, value: Bytes, version: u64) -> Result<u64, Stop> {
         let key = self.stored(key);
-        in_storage(|| self.writable_at(&key)?.put_moved(key, value, version))
+        in_storage(|| self.writable_at(&key)?.put_moved(key, value, version)).inspect(|_| self.has_stored = true)
     }
 
     fn put_given(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
         let key = self.stored(key);
-        in_storage(|| self.writable_at(&key)?.put_given(key, value))
+        in_storage(|| self.writable_at(&key)?.put_given(key, value)).inspect(|_| self.has_stored = true)
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
         let key = self.stored(key);
-        in_storage(|| self.writable_at(&key)?.delete(key))
+        in_storage(|| self.writable_at(&key)?.delete(key)).inspect(|_| self.has_stored = true)
     }
 
     fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {

@@ -92,7 +92,7 @@ impl Run<'_> {
             if let Err(Error::Stop(stop)) = &result
                 && program.is_redirected.is_some()
                 && !(call.seen.is_some() && is_about_ownership(stop, &guard))
-                && let misplacement @ Some(_) = Misplacement::of(stop, written.has_any, &guard)
+                && let misplacement @ Some(_) = Misplacement::of(stop, written.has_stored, &guard)
             {
                 let end = End::Changed { call: index, reads: guard.into_notes().reads };
                 return Ok(Report { misplacement, ..Report::new(Vec::new(), end) });

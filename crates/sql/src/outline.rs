@@ -84,6 +84,9 @@ pub fn function_called(text: &str) -> Option<String> {
 /// One statement on one line, with its constants, but for a role's password. Comments go, so that none can push the rest out.
 pub fn for_log(text: &str) -> String {
     let word = |at: usize| tokens(text).nth(at).map_or(String::new(), |(_, range)| text[range].to_ascii_lowercase());
+    if word(0) == "do" && text.to_ascii_lowercase().contains("password") {
+        return block_without_constants(text);
+    }
     let is_of_role = matches!(&*word(0), "create" | "alter") && matches!(&*word(1), "role" | "user" | "group");
     let (mut shown, mut end, mut is_after_password) = (String::new(), 0, false);
     for (token, range) in tokens(text) {
@@ -107,6 +110,25 @@ pub fn for_log(text: &str) -> String {
         shown.extend([gap, &written[..written.ceil_char_boundary(room)]]);
     }
     if is_of_role { shown } else { without_password(shown) }
+}
+
+/// Any constant of a `DO` block may become a password, so all are hidden. Its statements stay.
+fn block_without_constants(text: &str) -> String {
+    let constants = tokens(text).filter(|(token, _)| *token == Token::Constant).map(|(_, range)| &text[range]);
+    let quoted = constants.max_by_key(|it| it.len()).unwrap_or_default();
+    let body = match quoted.strip_prefix('$').and_then(|rest| rest.split_once('$')) {
+        Some((tag, rest)) => rest.strip_suffix(&format!("${tag}$")).unwrap_or(rest).to_owned(),
+        None if quoted.starts_with('\'') => quoted[1..].strip_suffix('\'').unwrap_or_default().replace("''", "'"),
+        None => String::new(),
+    };
+    let (mut shown, mut is_after_password) = ("DO".to_owned(), false);
+    for (token, range) in tokens(&body) {
+        let Some(room @ 1..) = LOGGED_BYTES_MAX.checked_sub(shown.len()) else { return shown + "..." };
+        let written = if token == Token::Constant || is_after_password { HIDDEN } else { &body[range] };
+        is_after_password = written.eq_ignore_ascii_case("password");
+        shown.extend([" ", &written[..written.ceil_char_boundary(room)]]);
+    }
+    shown
 }
 
 /// Cuts any text off where it may go on to give a role's password.

@@ -107,7 +107,7 @@ pub fn resolve_operator(name: &str, types: &[Type]) -> Result<Function> {
     Err(match miss {
         Miss::Ambiguous => SqlError::new(sqlstate::AMBIGUOUS_FUNCTION, format!("operator is not unique: {call}"))
             .with_hint("Could not choose a best candidate operator. You might need to add explicit type casts."),
-        Miss::NoneFits if is_known_to_be_missing(name) || types.contains(&Type::Inet) => {
+        Miss::NoneFits if is_known_to_be_missing(name, types.len()) || types.contains(&Type::Inet) => {
             SqlError::unsupported(format_args!("operator {call}"), "Use a function, or do this in the client.")
         }
         Miss::NoneFits => {
@@ -179,7 +179,7 @@ pub(crate) fn function_error(name: &str, types: &[Type], miss: Miss) -> SqlError
     match miss {
         Miss::Ambiguous => SqlError::new(sqlstate::AMBIGUOUS_FUNCTION, format!("{call} is not unique"))
             .with_hint("Could not choose a best candidate function. You might need to add explicit type casts."),
-        Miss::NoneFits if is_known_to_be_missing(name) => {
+        Miss::NoneFits if is_known_to_be_missing(name, types.len()) => {
             SqlError::unsupported(call, "Compute this in the client, or write a PL/pgSQL function for it.")
         }
         Miss::NoneFits => SqlError::new(sqlstate::UNDEFINED_FUNCTION, format!("{call} does not exist")).with_hint(

@@ -45,6 +45,9 @@ pub enum Body {
         /// Set while the sender's time lacks a downtime that nothing has measured.
         #[n(7)]
         has_time_gap: Option<bool>,
+        /// With the time, what that has lost by running slow, and until when.
+        #[n(8)]
+        time_lost: Option<(Duration, Tick)>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     #[n(1)]
@@ -159,6 +162,9 @@ pub struct Ping {
     /// From format 12: the sender has restarted, and `time` only goes on from where it stopped.
     #[n(31)]
     pub is_time_provisional: Option<bool>,
+    /// As in a message between members.
+    #[n(38)]
+    pub has_time_gap: Option<bool>,
     /// From format 12: the next ping may take this long. With `is_question`, the receiver need send none but the echoes.
     #[n(35)]
     pub next_within: Option<Duration>,

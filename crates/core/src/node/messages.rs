@@ -1,8 +1,6 @@
 //! Passes each message to the part of the node that it is for. Those between a node's own gateway and its own leader
 //! go the same way, without the network.
 
-use std::time::Duration;
-
 use tidemark_base::{Moment, NodeId};
 use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
 use tidemark_wire::message::{Body, GatewayMessage, Ping};
@@ -81,8 +79,17 @@ impl Node {
     }
 
     fn handle_member(&mut self, now: Moment, from: NodeId, body: Body) {
-        let Body::Member { envelope, time, readable_through, straggler, file, own_rows_through, awaited, has_time_gap } =
-            body
+        let Body::Member {
+            envelope,
+            time,
+            readable_through,
+            straggler,
+            file,
+            own_rows_through,
+            awaited,
+            has_time_gap,
+            time_lost,
+        } = body
         else {
             unreachable!("only a member's message is passed here")
         };
@@ -96,7 +103,7 @@ impl Node {
         }
         if let Some(time) = time.filter(|_| is_current) {
             self.time.hear_of_gap(has_time_gap == Some(true), time);
-            self.time.hear(now, time, Duration::ZERO);
+            self.time.hear_member(now, time, time_lost);
         }
         if let Some(through) = readable_through.filter(|_| is_current) {
             let (of_all_rows, of_own_rows) =
@@ -113,7 +120,7 @@ impl Node {
         match ping.is_time_provisional {
             Some(true) => self.time.hear_wall(now, ping.wall, self.replica.state.frontier.present().tick),
             _ => {
-                self.time.hear_of_gap(false, ping.time);
+                self.time.hear_of_gap(ping.has_time_gap == Some(true), ping.time);
                 self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
             }
         }
@@ -159,8 +166,8 @@ impl Node {
 
     pub(super) fn submit(&mut self, now: Moment, ticket: Ticket, request: Request) {
         let is_full = self.gateway.open_count() >= self.context.tuning.limits.requests_max;
-        let refusal =
-            self.consensus.is_disk_full.then_some(Refusal::DiskFull).or(is_full.then_some(Refusal::Overloaded));
+        let lacks_room = self.consensus.is_disk_full && request.needs_room();
+        let refusal = lacks_room.then_some(Refusal::DiskFull).or(is_full.then_some(Refusal::Overloaded));
         if let Some(refusal) = refusal.or_else(|| self.lack_of_clearance()) {
             return self.outbox.push(refuse(ticket, refusal));
         }
@@ -212,6 +219,7 @@ impl Node {
                 let (readable_through, straggler) = (sight.map(|it| it.through), sight.and_then(|it| it.straggler));
                 let file = envelope.is_hello().then(|| Box::new(self.context.conduct_in_file().clone()));
                 let own_rows_through = file.is_some().then_some(self.replica.view.frontier.own.marks.late);
+                let time_lost = time.and(self.time.lost());
                 let (awaited, has_time_gap) = (self.awaited.clone(), self.time.has_gap().then_some(true));
                 Output::send(
                     NodeId { member: to, ..self.id },
@@ -224,6 +232,7 @@ impl Node {
                         own_rows_through,
                         awaited,
                         has_time_gap,
+                        time_lost,
                     },
                 )
             }

@@ -54,8 +54,8 @@ pub(crate) struct Frontier {
     #[cbor(n(7), with = "adapter")]
     deleted: Arc<BTreeMap<Fragment, u64>>,
     /// For those of these fragments whose every deletion may still be ahead of the present, the position of the first.
-    #[cbor(n(31), with = "adapter", default)]
-    first_deletions: Arc<BTreeMap<Fragment, Position>>,
+    #[n(31)]
+    first_deletions: Option<FirstDeletions>,
     #[n(8)]
     site: SiteId,
     #[cbor(n(9), with = "adapter")]
@@ -93,6 +93,10 @@ pub(crate) struct Frontier {
 #[cbor(transparent)]
 struct Receipts(#[cbor(n(0), with = "adapter")] Arc<BTreeSet<(SiteId, Fragment)>>);
 
+#[derive(Clone, Debug, Default, Encode, Decode)]
+#[cbor(transparent)]
+struct FirstDeletions(#[cbor(n(0), with = "adapter")] Arc<BTreeMap<Fragment, Position>>);
+
 /// Why a copy is not complete at some position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Limit {
@@ -124,7 +128,7 @@ impl Frontier {
             asked: None,
             cover: None,
             deleted: Arc::default(),
-            first_deletions: Arc::default(),
+            first_deletions: None,
             new_copies: Arc::default(),
             schema: Arc::default(),
             unawaited_notes: UnawaitedNotes::default(),

@@ -459,8 +459,9 @@ impl Execution {
         let confirmed = self.transaction.confirmed_by_window();
         // A retry that only comes for its claims keeps its lease, which this names.
         let keeps_lease = self.ending == Ending::StayOpen && self.transaction.leased_retry().is_some();
-        let reliance = (keeps_lease && forward_to.is_none())
-            .then(|| Box::new(Reliance { reads: Default::default(), locker: None, may_read_more: None }));
+        let reliance = (keeps_lease && forward_to.is_none()).then(|| {
+            Box::new(Reliance { reads: Default::default(), locker: None, may_read_more: None, is_only_question: None })
+        });
         let Transaction { program, interactive, location, demands, early_answers, route, .. } = &mut *self.transaction;
         program.is_redirected = route.has_left().then_some(());
         let request_id = request_id.map(|it| it.after(early_answers.clone()));

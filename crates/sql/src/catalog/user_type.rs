@@ -187,8 +187,15 @@ impl Catalog<'_> {
     pub fn type_of_column(&mut self, column: &Name) -> Result<(Type, Modifier)> {
         let table = column.qualifier.as_deref().map(Name::of_table);
         let table = table.ok_or_else(|| syntax_error(format!("invalid type name \"{column}%TYPE\"")))?;
-        let view = self.locate(&table)?.map(|name| self.view(&name)).transpose()?.flatten();
+        let located = self.locate(&table)?;
+        let view = located.as_ref().map(|name| self.view(name)).transpose()?.flatten();
         let found = match view {
+            // Its rows have no type of their own.
+            None if let Some(name) = located.filter(|name| super::is_temporary(name))
+                && let Some(table) = self.table(&name)? =>
+            {
+                table.visible_columns().find(|(_, it)| it.name == column.name).map(|(_, it)| (it.of, it.modifier))
+            }
             Some(view) => view.columns.iter().find(|it| it.name == column.name).map(|it| (it.of, it.modifier)),
             None => {
                 let missing = || fail(sqlstate::UNDEFINED_TABLE, format!("relation \"{table}\" does not exist"));

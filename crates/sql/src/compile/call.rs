@@ -75,7 +75,17 @@ impl Compiler<'_> {
                     (Type::record(), Modifier::None)
                 };
                 let (volatile, function) = (function.volatile, function.signature().into());
-                Ok(Typed { expr: Expr::Call { callee: callee as u32, function, volatile, arguments }, of, modifier })
+                Ok(Typed {
+                    expr: Expr::Call {
+                        callee: callee as u32,
+                        function,
+                        volatile,
+                        is_tested: crate::plan::Tested::default(),
+                        arguments,
+                    },
+                    of,
+                    modifier,
+                })
             }
         }
     }

@@ -227,8 +227,8 @@ impl Compiler<'_> {
             Resolved::User(Invocation { function, callee, arguments }) => {
                 let labelled =
                     |it: Column| if it.name.is_empty() { Column { name: label.to_owned(), ..it } } else { it };
-                let columns = function.outputs().into_iter().map(labelled);
-                return Ok((Generator::Routine { callee, is_listed: false }, arguments, columns.collect()));
+                let columns = function.outputs().into_iter().map(labelled).collect();
+                return Ok((Generator::Routine { callee, is_listed: false, is_tested: false }, arguments, columns));
             }
         };
         let types = types_of(&arguments);
@@ -248,11 +248,8 @@ impl Compiler<'_> {
             let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Text], missing)?;
             let call =
                 Intrinsic { operation: Operation::FeedCursor, sequence: None, arguments, is_for_identity: false };
-            return Ok((
-                Generator::Single,
-                vec![Expr::Intrinsic(Box::new(call))],
-                vec![Column::new(label, Type::Text)],
-            ));
+            let column = Column::new(label, Type::Text);
+            return Ok((Generator::Single, vec![Expr::Intrinsic(Box::new(call))], vec![column]));
         }
         let of_ids = [("request_ids", Generator::RequestIds), ("traced_request_ids", Generator::TracedRequestIds)];
         if let Some((_, generator)) = of_ids.into_iter().find(|it| is_ours(name, it.0)) {

@@ -8,7 +8,7 @@ use tidemark_base::{Detail, Summary};
 
 use crate::catalog::Table;
 use crate::counters::is_number;
-use crate::plan::{Comparison, Expr, Needs, NumberUse, Purpose, Scan, Slot, Use};
+use crate::plan::{Comparison, Expr, Needs, NumberUse, Scan, Slot, Use};
 
 /// The other operand is copied, and computed once more for each scan, so it must be small.
 const OPERAND_NODES_MAX: usize = 32;
@@ -76,11 +76,4 @@ pub fn numbers<'uses>(
         .filter(|&(&column, _)| is_number(table.columns[column].of))
         .filter_map(number)
         .collect()
-}
-
-/// Those that the `RETURNING` of a write uses, whose row is at this slot.
-pub fn returned_numbers(table: &Table, row: Slot, returning: &[Expr]) -> Vec<NumberUse> {
-    let (mut read, whole) = (Default::default(), [Use { slot: row, compared: None, purpose: Purpose::SHOWN }]);
-    returning.iter().for_each(|expr| expr.add_slots_read(&mut read));
-    numbers(table, &|column| if read.contains(&(row + column)) { &whole[..] } else { &[] }, &|_| true)
 }

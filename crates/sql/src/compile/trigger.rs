@@ -64,7 +64,13 @@ pub fn compile_truncation(table: &Arc<Table>, is_before: bool, access: &mut dyn 
         let arguments = vec![Value::Null; TRIGGER_ROWS].into_iter().chain(facts).map(Expr::Constant).collect();
         let call = Step::Assign(
             plain_target(unused),
-            Expr::Call { callee: callee as u32, function, volatile: true, arguments },
+            Expr::Call {
+                callee: callee as u32,
+                function,
+                volatile: true,
+                is_tested: crate::plan::Tested::default(),
+                arguments,
+            },
         );
         steps.push(Step::If {
             arms: vec![(condition.unwrap_or(Expr::Constant(true.into())), vec![call])],

@@ -384,7 +384,7 @@ impl Compiler<'_> {
             // A trigger may turn the row down, or change it again.
             scan.expected_version = None;
         }
-        let returned_numbers = super::summary::returned_numbers(&table, row, &returning);
+        let returned_numbers = self.returned_numbers(&table, row, &returning);
         Ok((
             Write {
                 returned_numbers,

@@ -214,7 +214,8 @@ impl Statement<'_> {
         if let Some(unscoped) = &mut self.context.session.settings {
             std::sync::Arc::make_mut(unscoped).retain(|(name, _)| name != SCOPE);
         }
-        let answer = self.engine.execute(text, &[], &[], self.context, catalog.access);
+        let caller = crate::Caller { draws: self.draws.as_deref_mut(), ..crate::Caller::default() };
+        let answer = self.engine.execute_portal(text, &[], &[], caller, self.context, catalog.access);
         self.context.session.settings = settings;
         Ok(answer?.rows)
     }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{self, AtomicBool};
 
 use tidemark_base::{Detail, Summary};
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
@@ -42,6 +42,7 @@ pub enum Expr {
         /// Tells it from other functions in any unit.
         function: Arc<Signature>,
         volatile: bool,
+        is_tested: Tested,
         arguments: Vec<Expr>,
     },
     /// A function that reads the schema or the session.
@@ -161,8 +162,7 @@ pub struct Subquery {
     /// How its plan uses those, and the statement's parameters.
     pub uses: Vec<Use>,
     pub volatile: bool,
-    /// Whether its value is [tested](Purpose). Only the query around it can tell, and that is planned later.
-    pub is_tested: AtomicBool,
+    pub is_tested: Tested,
     /// Set if it runs once for its whole statement: this slot says whether it has, and the next holds its value.
     pub memo: Option<Slot>,
 }
@@ -182,6 +182,27 @@ pub struct Purpose {
     pub is_shown: bool,
     /// A condition or a comparison depends on it.
     pub is_tested: bool,
+}
+
+/// Whether the value of a subquery or a call is [tested](Purpose). Only the query around it can tell, and that is planned later.
+#[derive(Default)]
+pub struct Tested(AtomicBool);
+
+impl Tested {
+    pub fn note(&self, purpose: Purpose) {
+        self.0.fetch_or(purpose.is_tested, atomic::Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub fn get(&self) -> bool {
+        self.0.load(atomic::Ordering::Relaxed)
+    }
+}
+
+impl Clone for Tested {
+    fn clone(&self) -> Self {
+        Self(self.get().into())
+    }
 }
 
 impl Purpose {

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use tidemark_value::ChangedSettings;
 
 pub use derived::{CreateFrom, Refresh};
-pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Purpose, Subquery, SubqueryKind, Use};
+pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Purpose, Subquery, SubqueryKind, Tested, Use};
 pub use formulas::Formulas;
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Claim, Combination, Expansion, FullJoin, Generator, Grouping, GroupingSets,

@@ -315,6 +315,8 @@ pub enum Generator {
     Routine {
         callee: usize,
         is_listed: bool,
+        /// See [`super::Purpose`].
+        is_tested: bool,
     },
 }
 
@@ -322,6 +324,14 @@ impl Generator {
     /// The one that makes the values.
     pub fn source(&self) -> &Self {
         if let Self::Spread(source, _) = self { source } else { self }
+    }
+
+    pub fn note_purpose(&mut self, purpose: super::Purpose) {
+        match self {
+            Self::Spread(source, _) => source.note_purpose(purpose),
+            Self::Routine { is_tested, .. } => *is_tested |= purpose.is_tested,
+            _ => {}
+        }
     }
 }
 

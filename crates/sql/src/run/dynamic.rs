@@ -1,7 +1,7 @@
 //! Runs what is compiled only as a function runs: `EXECUTE`, and the [late](Late) steps around it.
 //!
 //! Such a plan runs on the caller's machine, so it has the same snapshots, scope and rights as a step that was compiled beforehand.
-//! After DDL, a plan that was made before it may no longer fit the tables. It may then go on, but not to any row.
+//! After DDL, a plan that was made before it may no longer fit the tables. It may then go on, but not to any row, function or sequence.
 
 use std::sync::Arc;
 
@@ -229,12 +229,16 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    /// Must precede each use of a row.
+    /// Must precede each use of a row, a function or a sequence.
     #[inline]
     pub fn require_current(&self) -> Result {
         let hint = "Put the DDL and what follows it in one DO block, or send them as statements of their own.";
         if self.is_outdated {
-            Err(unsupported("using a table after a function that was called has changed the schema", hint).into())
+            Err(unsupported(
+                "using a table, function or sequence after a function that was called has changed the schema",
+                hint,
+            )
+            .into())
         } else {
             Ok(())
         }

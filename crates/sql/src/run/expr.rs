@@ -104,6 +104,9 @@ impl Machine<'_> {
             | Expr::Quantified { .. } => self.truth(expr).map(Value::from),
             Expr::Builtin(builtin) => self.builtin(builtin),
             Expr::Intrinsic(intrinsic) => self.intrinsic(intrinsic),
+            Expr::Call { callee, arguments, is_tested, .. } if is_tested.get() => {
+                self.testing(|machine| machine.call_for_value(*callee as usize, arguments))
+            }
             Expr::Call { callee, arguments, .. } => self.call_for_value(*callee as usize, arguments),
             Expr::System(function, arguments) => self.system_call(function, arguments),
             Expr::Cast(cast, operand) => {
@@ -230,7 +233,7 @@ impl Machine<'_> {
 
     #[inline(never)]
     fn memoized(&mut self, subquery: &Subquery) -> Result<Value> {
-        let run = |machine: &mut Self| match subquery.is_tested.load(std::sync::atomic::Ordering::Relaxed) {
+        let run = |machine: &mut Self| match subquery.is_tested.get() {
             true => machine.testing(|machine| machine.subquery(subquery)),
             false => machine.subquery(subquery),
         };

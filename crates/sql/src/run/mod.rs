@@ -655,6 +655,7 @@ impl<'run> Machine<'run> {
         self.trigger_state = std::mem::take(&mut inner.trigger_state);
         self.notices_held.add(inner.notices.iter().map(|notice| notice.fields.footprint()).sum())?;
         self.notices.append(&mut inner.notices);
+        self.raised = inner.raised;
         let count = count?;
         inner.settle()?;
         let (earlier, changes) = (inner.end_recording(), std::mem::take(&mut inner.key_changes.notes));

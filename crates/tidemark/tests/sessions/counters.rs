@@ -64,6 +64,7 @@ fn a_query_that_tests_the_number_goes_by_the_true_one() {
         "SELECT free FROM sailings WHERE free >= 39.5",
         "SELECT free FROM sailings WHERE free - 3 >= 40",
         "SELECT free FROM sailings WHERE free IN (49, 50)",
+        "SELECT free FROM sailings WHERE free_of(id) >= 40",
         "SELECT free FROM sailings WHERE free + 0 BETWEEN 40 AND 60",
         "SELECT CASE WHEN free::numeric >= 40 THEN free END FROM sailings",
         "SELECT free FROM sailings JOIN vessels v ON v.id = vessel AND free > kept",

@@ -187,7 +187,7 @@ fn rate_of(name: &str, parameters: &[Slot]) -> Rate {
 }
 
 /// Whether PostgreSQL has forms of `name` that we lack, so that a call is unsupported rather than mistaken.
-pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
+pub(crate) fn is_known_to_be_missing(name: &str, arguments: usize) -> bool {
     const NAMES: &str = "@@ @? age array_agg array_fill array_to_json corr covar_pop covar_samp currval date generate_series \
         get_bit lag lastval lead current_time make_timestamptz mode nextval normalize ntile overlaps overlay parse_ident rank \
         dense_rank row_number row_to_json set_bit setseed setval substring timeofday timezone to_char to_number to_tsquery \
@@ -195,9 +195,10 @@ pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
         broadcast netmask hostmask set_masklen abbrev sind cosd tand cotd asind acosd atand atan2d int4range int8range numrange tsrange \
         tstzrange daterange int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange multirange \
         loread lowrite";
-    /// A test compares it with the catalog of PostgreSQL 15, and prints what it lacks.
+    /// A test compares it with the catalog of PostgreSQL 15, and prints what it lacks. `name/2` lacks only forms of two arguments.
     const OF_CATALOG: &str = include_str!("missing.txt");
     const PREFIXES: [&str; 7] = ["pg_", "lo_", "json_", "jsonb_", "regr_", "percentile_", "txid_"];
-    NAMES.split(' ').chain(OF_CATALOG.split_ascii_whitespace()).any(|known| known == name)
+    let counted = format!("{name}/{arguments}");
+    NAMES.split(' ').chain(OF_CATALOG.split_ascii_whitespace()).any(|known| known == name || known == counted)
         || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }

@@ -239,6 +239,7 @@ impl Contacts {
                 is_question,
                 relay_key,
                 is_time_provisional: host.time.is_provisional().then_some(true),
+                has_time_gap: host.time.has_gap().then_some(true),
                 next_within: part.map(Part::period),
                 is_strained: self.is_strained.then_some(true),
                 stalls: self.own_stalls(now),

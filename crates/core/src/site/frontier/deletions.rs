@@ -19,7 +19,8 @@ impl Frontier {
 
     /// Whether all the fragment's deletions come after `at`. The early lane logs them before the late lane gets there.
     pub fn deletes_only_after(&self, at: Position, fragment: Fragment) -> bool {
-        self.first_deletions.get(&fragment).map_or_else(|| !self.deleted.contains_key(&fragment), |&first| first > at)
+        let first = self.first_deletions.as_ref().and_then(|it| it.0.get(&fragment));
+        first.map_or_else(|| !self.deleted.contains_key(&fragment), |&first| first > at)
     }
 
     /// The same for every owner's rows.
@@ -33,7 +34,9 @@ impl Frontier {
 
     pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool) {
         Arc::make_mut(&mut self.deleted).retain(|&fragment, _| !is_gone(fragment));
-        Arc::make_mut(&mut self.first_deletions).retain(|&fragment, _| !is_gone(fragment));
+        if let Some(first) = &mut self.first_deletions {
+            Arc::make_mut(&mut first.0).retain(|&fragment, _| !is_gone(fragment));
+        }
     }
 
     /// For deletions whose positions are not known.
@@ -43,7 +46,7 @@ impl Frontier {
 
     pub(super) fn note_deletion(&mut self, fragment: Fragment, number: u64, at: Position) {
         if self.deletes_only_after(at, fragment) {
-            let (present, first) = (self.present(), Arc::make_mut(&mut self.first_deletions));
+            let (present, first) = (self.present(), Arc::make_mut(&mut self.first_deletions.get_or_insert_default().0));
             first.insert(fragment, at);
             first.retain(|_, at| *at > present);
         }

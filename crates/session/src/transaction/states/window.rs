@@ -75,7 +75,12 @@ impl AwaitingWindow {
 
     pub fn request(&self, locker: LockerId) -> Request {
         Request {
-            reliance: Some(Box::new(Reliance { reads: self.copies.clone(), locker: None, may_read_more: None })),
+            reliance: Some(Box::new(Reliance {
+                reads: self.copies.clone(),
+                locker: None,
+                may_read_more: None,
+                is_only_question: None,
+            })),
             window: Some(Box::new(Window {
                 locker,
                 rows: self.rows.clone(),

@@ -5,15 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 use super::input::columns_of;
 use super::push::drop_outputs;
 use super::ways::covers;
+use crate::catalog::Table;
 use crate::compile::Compiler;
 use crate::compile::summary::{comparison_of, needs, numbers};
-use crate::plan::{Expr, Generator, Input, Purpose, Scan, Select, SetCall, Slot, Source, Use};
+use crate::plan::{Expr, Generator, Input, NumberUse, Purpose, Scan, Select, SetCall, Slot, Source, Use};
 use crate::stack;
+use crate::syntax::tree::SetOperator;
 
 /// Where `new_row` is among the columns of `tidemark.changes`.
 const NEW_ROW_COLUMN: usize = 4;
@@ -48,6 +49,13 @@ impl Compiler<'_> {
         let mut trimmer = Trimmer { written_row, ..self.trimmer() };
         trimmer.note_slots(used, Purpose::SHOWN);
         trimmer.inputs(inputs, None);
+    }
+
+    /// Those that the `RETURNING` of a write shows, whose row is at this slot.
+    pub(in crate::compile) fn returned_numbers(&self, table: &Table, row: Slot, returning: &[Expr]) -> Vec<NumberUse> {
+        let mut trimmer = self.trimmer();
+        returning.iter().for_each(|expr| trimmer.note(expr, Purpose::SHOWN));
+        numbers(table, &|column| trimmer.uses.get(&(row + column)).map_or(&[][..], Vec::as_slice), &|_| true)
     }
 
     fn trimmer(&self) -> Trimmer {
@@ -117,6 +125,9 @@ impl Trimmer {
             Source::Table(scan) => self.scan(scan, known_below),
             Source::Select(select) => self.query(select, Some(row.start)),
             Source::Combination(both) => {
+                if both.operator != SetOperator::Union {
+                    self.note_slots(&Vec::from_iter(row.clone()), Purpose::TESTED);
+                }
                 both.branches.iter_mut().for_each(|branch| self.query(&mut branch.select, Some(row.start)))
             }
             Source::Values(rows) => {
@@ -130,6 +141,7 @@ impl Trimmer {
                     *with_rows = self.uses.contains_key(&(row.start + NEW_ROW_COLUMN));
                 }
                 let purpose = self.purpose_of_any(row.clone());
+                generator.note_purpose(purpose);
                 arguments.iter().for_each(|expr| self.note(expr, purpose));
             }
             Source::Join(inputs) => self.inputs(inputs, known_below),
@@ -207,7 +219,7 @@ impl Trimmer {
         let purpose = match expr {
             Expr::Slot(slot) => return self.note_slots(&[*slot], purpose),
             Expr::Subquery(subquery) => {
-                subquery.is_tested.fetch_or(purpose.is_tested, Ordering::Relaxed);
+                subquery.is_tested.note(purpose);
                 for one in &subquery.uses {
                     // What it shows goes wherever its value goes.
                     let passed_on = if one.purpose.is_shown { purpose } else { Purpose::default() };
@@ -225,9 +237,16 @@ impl Trimmer {
                 Purpose::TESTED
             }
             Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::RowMember(_) => Purpose::TESTED,
+            Expr::And(_) | Expr::Or(_) | Expr::Not(_) => Purpose::TESTED,
+            Expr::Call { is_tested, .. } => {
+                is_tested.note(purpose);
+                purpose
+            }
             _ => purpose,
         };
         for (at, child) in expr.children().iter().enumerate() {
+            let is_condition = matches!(expr, Expr::Case(parts) if at % 2 == 0 && at + 1 < parts.len());
+            let purpose = if is_condition { Purpose::TESTED } else { purpose };
             match child.as_slot() {
                 Some(slot) => self.add(Use { slot, compared: comparison_of(expr, at), purpose }),
                 None => self.note(child, purpose),

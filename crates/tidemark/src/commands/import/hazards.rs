@@ -30,12 +30,21 @@ async fn require_no_gain_of_rights(site: &mut Connection, statements: &[Statemen
             _ => {}
         }
     }
+    // A foreign key's action runs a table's defaults and checks as that table's owner, and those may call any function.
+    let has = |words: &str| statements.iter().any(|it| it.text.to_ascii_uppercase().contains(words));
+    let tables_run_code =
+        ["DELETE SET ", "UPDATE SET ", "UPDATE CASCADE"].iter().any(|action| has(&format!(" ON {action}")))
+            && statements.iter().any(|it| matches!(it.kind, Kind::Ownership { object: Owned::Routine, .. }));
     let mut code = BTreeMap::<_, Vec<_>>::new();
     for statement in statements {
         let Kind::Ownership { owner, object } = &statement.kind else { continue };
         match object {
             Owned::Relation(name) if !views.contains(name) => {
-                tables.get_mut(name).into_iter().for_each(|it| *it = Some(owner))
+                let Some(table) = tables.get_mut(name) else { continue };
+                *table = Some(owner);
+                if tables_run_code {
+                    code.entry(owner).or_default().push(statement);
+                }
             }
             Owned::Relation(_) | Owned::Routine => code.entry(owner).or_default().push(statement),
             Owned::Other => {}
@@ -57,7 +66,7 @@ async fn require_no_gain_of_rights(site: &mut Connection, statements: &[Statemen
     }
     ensure!(
         refused == 0,
-        "{refused} of the views and functions would get an administrator's rights, and their owners do not own all the tables; \
+        "{refused} of the views, functions and tables would get an administrator's rights, and their owners do not own all the tables; \
          nothing has been changed.\nRead those. Take out the ones that you do not trust, and the OWNER TO of the others, as \
          `pg_dump --no-owner` does."
     );

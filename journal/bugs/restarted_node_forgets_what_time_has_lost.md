@@ -1,0 +1,15 @@
+# A restarted node understated its lag after a port with a fast clock was cut off
+
+**Found by.** An independent test of the fixes to bookings.
+
+**How it showed.** The other nodes of its site refused the same read.
+
+**Cause.** [What the time has lost](lag_shrinks_beside_lost_port_with_fast_clock.md) was counted only since the process began.
+
+**Fix.** Members pass that on with the time.
+
+**What is left.** If all the nodes of a site restart, the count is gone, and a lag can be understated by up to 10 s until the fast port is heard again.
+
+**Cost.** None.
+
+**Test.** `tests/defects/bookings/restarted_node_forgets_what_time_has_lost.py`.
