@@ -76,7 +76,14 @@ pub fn compiles_after_all() -> SqlError {
 
 /// Whether preparing the statement again is the cure.
 pub fn is_stale_statement(error: &SqlError) -> bool {
-    error.code == sqlstate::FEATURE_NOT_SUPPORTED && [result_type_changed(), parameter_types_changed()].contains(error)
+    error.code == sqlstate::FEATURE_NOT_SUPPORTED
+        && [result_type_changed(), parameter_types_changed(), time_zone_changed()].contains(error)
+}
+
+/// For a prepared statement whose local times cannot be kept at the moments that they meant.
+pub fn time_zone_changed() -> SqlError {
+    SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change time zone")
+        .with_hint("Prepare the statement again, or write its times with offsets, as in '2027-01-31 14:30+08'.")
 }
 
 pub fn answers_too_large(bytes_max: usize) -> SqlError {

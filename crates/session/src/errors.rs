@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidemark_base::{Fragment, Placement, Position, SiteId, Stop};
 use tidemark_core::Refusal;
 pub use tidemark_executor::errors::{
-    internal, is_stale_statement, parameter_types_changed, read_only, result_type_changed, too_large,
+    internal, is_stale_statement, parameter_types_changed, read_only, result_type_changed, time_zone_changed, too_large,
 };
 use tidemark_value::{SqlError, sqlstate};
 

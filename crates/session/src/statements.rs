@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidemark_executor::Statement;
 use tidemark_sql::{Column, Command, Declaration, Description, Motion};
-use tidemark_value::{Result, SqlError, sqlstate};
+use tidemark_value::{Result, SqlError, Zone, sqlstate};
 
 use crate::known::Known;
 use crate::memory::Reserve;
@@ -33,6 +33,8 @@ pub struct Prepared {
     /// Set for a query whose statement is shared with other connections.
     pub known: Option<Arc<Known>>,
     pub types: Mutex<TypesState>,
+    /// That in which it was prepared, if it has local times.
+    pub zone: Option<Zone>,
     /// Roughly the memory that it takes.
     bytes: usize,
 }
@@ -145,6 +147,7 @@ impl Prepared {
             kind,
             command_text: None,
             known: None,
+            zone: None,
             types: Mutex::new(TypesState::Untold),
         };
         // A short text can have many columns, as `SELECT *` does. The statement and its description both keep them.
@@ -158,6 +161,10 @@ impl Prepared {
             *statement = self.known.insert(all.share(role, statement.clone())).statement.clone();
         }
         self
+    }
+
+    pub fn is_of_other_zone(&self, zone: &Zone) -> bool {
+        self.zone.as_ref().is_some_and(|own| own.name() != zone.name())
     }
 
     pub fn column_bytes(&self) -> usize {

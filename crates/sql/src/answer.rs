@@ -9,7 +9,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::adapter;
 use tidemark_value::{Modifier, SqlError, Type, Value};
 
-use crate::Validation;
+use crate::{LocalTimes, Validation};
 
 /// What is known of a statement without running it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,6 +40,7 @@ pub struct Description {
     pub uses_own_types: bool,
     /// Whether it is right only in UTC, or in the default `IntervalStyle`.
     pub assumes_formats: bool,
+    pub local_times: LocalTimes,
     /// The tables in its own `FROM` clauses and those of its views, each with the serial behind its OID.
     pub tables: BTreeSet<(String, u32)>,
     /// For `COPY FROM`: the column that each parameter fills.

@@ -486,8 +486,9 @@ impl<Key> Weighter<Key, Arc<Plan>> for Size {
 }
 
 impl Weighter<u64, (Vec<Shape>, Arc<Plan>)> for Size {
-    fn weight(&self, id: &u64, (_, plan): &(Vec<Shape>, Arc<Plan>)) -> u64 {
-        self.weight(id, plan)
+    fn weight(&self, id: &u64, (shapes, plan): &(Vec<Shape>, Arc<Plan>)) -> u64 {
+        let fields = shapes.iter().flat_map(|shape| shape.iter());
+        self.weight(id, plan) + fields.map(|field| size_of_val(field) + field.name.len()).sum::<usize>() as u64
     }
 }
 

@@ -30,6 +30,7 @@ mod engine;
 mod error;
 mod feed_cursor;
 mod indexing;
+mod local_times;
 mod mending;
 #[cfg(debug_assertions)]
 mod mistake;
@@ -72,6 +73,7 @@ pub use dump::{ConstraintParts, DUMP_EDITION, DumpedTypes, TableParts, a4fe59d, 
 pub use engine::{Caller, Engine, FoundPlan};
 pub use error::Error;
 pub use indexing::{ALL_ROWS, unbuilt_indexes};
+pub use local_times::LocalTimes;
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, table_name, table_names};

@@ -29,7 +29,7 @@ use tidemark_value::{Context, SqlError, Value};
 use crate::catalog::{self, Catalog, Index, IndexEntry, IndexForm, RowRule, Table, VALIDATION};
 use crate::compile::compile_rule;
 use crate::ddl;
-use crate::error::{Checked, Result, fail, sqlstate};
+use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
 use crate::syntax::schema_tree::IndexKind;
 
@@ -202,6 +202,15 @@ impl Validation {
         Ok(finding)
     }
 
+    /// For one that has not passed. Fails if that is because the statement's own transaction has ended it, by changing a type.
+    pub(crate) fn require_not_outdated(&self, access: &mut dyn Access) -> Result {
+        let key = catalog::key(VALIDATION, &self.name);
+        match access.keys_written(Fragment::of(&key)).contains(&key) && access.get(&key)?.is_none() {
+            true => Err(needs_own_type().into()),
+            false => Ok(()),
+        }
+    }
+
     /// Makes it the index that the statement asked for, once it has passed. The caller must then write `table`.
     pub(crate) fn adopt(&self, table: &mut Table, wanted: Index, catalog: &mut Catalog) -> Result {
         let index = table.indexes.remove(self.place_in(table).expect("it has passed"));
@@ -210,7 +219,7 @@ impl Validation {
                 return Err(duplicated(&self.index, table, &values).into());
             }
         }
-        self.forget(catalog)?;
+        Self::forget(&self.name, catalog)?;
         catalog.free_name(&index)?;
         let index = Index { id: index.id, ..wanted };
         catalog.put_index(&index, table)?;
@@ -221,7 +230,7 @@ impl Validation {
     /// Takes the validation of a rule out of `table`, once it has passed. The caller must write `table` with the constraint.
     pub(crate) fn conclude(&self, table: &mut Table, catalog: &mut Catalog) -> Result {
         catalog.drop_index(table, self.place_in(table).expect("it has passed"))?;
-        self.forget(catalog)
+        Self::forget(&self.name, catalog)
     }
 
     /// Which of `table`'s indexes it is.
@@ -251,7 +260,12 @@ impl Validation {
         catalog.new_table_id(&table.name)?;
         let rule = self.rule.as_ref().map(|(rule, _)| rule.clone());
         // Every write to the table is about to compile it.
-        rule.iter().try_for_each(|rule| compile_rule(&table, rule, catalog.access).map(drop))?;
+        if let Some(rule) = &rule {
+            // The statement has read its literals, so one that is bad here has a label that is not committed.
+            let is_label = |error: &SqlError| error.code == sqlstate::INVALID_TEXT_REPRESENTATION;
+            let compiled = Error::apart(compile_rule(&table, rule, catalog.access))?;
+            compiled.map_err(|error| if is_label(&error) { needs_own_type() } else { error })?;
+        }
         let index = table.indexes.last_mut().expect("it was just added");
         index.rule = rule;
         let suspects = Some(index.suspects(OwnerId(0)).table);
@@ -260,18 +274,22 @@ impl Validation {
     }
 
     fn end(&self, catalog: &mut Catalog) -> Result {
-        if let Some(mut table) = catalog.indexed_table(&self.name)?.map(|table| (*table).clone())
-            && let Some(at) = table.indexes.iter().position(|index| index.is_validating() && index.name == self.name)
+        Self::end_named(&self.name, catalog)
+    }
+
+    pub(crate) fn end_named(name: &str, catalog: &mut Catalog) -> Result {
+        if let Some(mut table) = catalog.indexed_table(name)?.map(|table| (*table).clone())
+            && let Some(at) = table.indexes.iter().position(|index| index.is_validating() && index.name == name)
         {
             catalog.drop_index(&mut table, at)?;
             catalog.put_table(table)?;
         }
-        self.forget(catalog)
+        Self::forget(name, catalog)
     }
 
     /// Removes its entry and its suspects, which outlast the index if that was dropped by other means.
-    fn forget(&self, catalog: &mut Catalog) -> Result {
-        let key = catalog::key(VALIDATION, &self.name);
+    fn forget(name: &str, catalog: &mut Catalog) -> Result {
+        let key = catalog::key(VALIDATION, name);
         let Some(stored) = catalog.access.get(&key)? else { return Ok(()) };
         decode::<Self>(&stored.value)?.suspects.map_or(Ok(()), |suspects| catalog.discard_rows(suspects))?;
         Ok(catalog.access.delete(key)?)
@@ -387,6 +405,11 @@ pub fn note_lost_key(
 fn is_own(trial: &Index, context: &Context, access: &mut dyn Access) -> Result<bool> {
     let Some(stored) = access.get(&catalog::key(VALIDATION, &trial.name))? else { return Ok(false) };
     Ok(context.transaction.is_some() && decode::<Validation>(&stored.value)?.transaction == context.transaction)
+}
+
+fn needs_own_type() -> SqlError {
+    let what = "this constraint or index in the transaction that changes a type that it uses";
+    unsupported(what, "Commit that first, so that other sites can check their rows.")
 }
 
 fn pending(message: String) -> SqlError {

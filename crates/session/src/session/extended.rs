@@ -81,7 +81,9 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    pub(super) fn share(&self, prepared: Prepared) -> Prepared {
+    pub(super) fn share(&self, mut prepared: Prepared) -> Prepared {
+        let has_local_times = matches!(&prepared.kind, Kind::Query(_, it) if !it.local_times.is_empty());
+        prepared.zone = has_local_times.then(|| self.settings.text_style.zone.clone());
         prepared.shared(&self.runner.shared.statements, self.runner.identity.as_ref().map(|identity| identity.serial))
     }
 
@@ -93,6 +95,9 @@ impl<H: Host> Session<H> {
         if *prepared.types.lock() == TypesState::Outdated {
             Box::pin(self.renew_parameter_types(&statement_name, &prepared)).await?;
             prepared = self.statements.get(&statement_name)?.clone();
+        }
+        if prepared.is_of_other_zone(&self.settings.text_style.zone) {
+            prepared = self.keep_local_times(&statement_name, &prepared, Protocol::Extended)?;
         }
         let (supplied, required) = (bind.parameters.len(), prepared.oids.len());
         if supplied != required {

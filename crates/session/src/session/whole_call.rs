@@ -80,6 +80,9 @@ impl<H: Host> Session<H> {
         if is_described && self.settings.is_jdbc() {
             return Ok(None);
         }
+        if prepared.is_of_other_zone(&self.settings.text_style.zone) {
+            return Ok(None);
+        }
         let columns = description.columns.as_deref();
         let (Ok(sent_as), Ok(formats)) = (
             formats(&bind.parameter_codes, bind.parameters.len(), "parameter"),

@@ -21,6 +21,9 @@ impl Compiler<'_> {
             (Type::Unknown, Some(Value::Text(literal))) => {
                 let is_local = has_moment(to) && (to != Type::Timestamptz || Timestamp::is_local_time(literal));
                 self.unit.assumes.time_zone |= is_local && !self.in_stored_text;
+                if is_local && !self.in_stored_text {
+                    self.local_times.note(literal, to);
+                }
                 self.unit.literals.has_loose_name |=
                     matches!(scalar(to), Type::Regproc | Type::Regprocedure) || to.element() == Some(Type::Regclass);
             }

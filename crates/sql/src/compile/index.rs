@@ -33,6 +33,7 @@ pub struct Examined {
     pub literals: Literals,
     /// Whether this transaction has written one of those functions, which other sites then do not know.
     pub calls_new_function: bool,
+    pub dependencies: BTreeSet<Dependency>,
 }
 
 /// Fails unless the texts of `form`, under this search path, are fit for an index of `table`.
@@ -76,7 +77,8 @@ pub fn examine_form(table: &Table, form: &IndexForm, path: Option<&str>, access:
     let calls_new_function =
         !functions.is_empty() && compiler.catalog.dependencies.iter().any(Dependency::is_uncommitted);
     let formulas = Formulas { expressions, predicate, columns, plan };
-    Ok(Examined { formulas, types, reads, functions, literals: compiler.unit.literals, calls_new_function })
+    let (literals, dependencies) = (compiler.unit.literals, compiler.catalog.dependencies);
+    Ok(Examined { formulas, types, reads, functions, literals, calls_new_function, dependencies })
 }
 
 /// The same for the expression of a generated column. Returns the columns that it reads.

@@ -179,6 +179,7 @@ struct Compiler<'run> {
     authors_zone: Zone,
     /// [`Zone::uses`] at the start. If there are more at the end, the plan is right only in this zone.
     zone_uses: u64,
+    local_times: crate::LocalTimes,
     in_argument_default: bool,
     in_identity_default: bool,
     is_copying: bool,
@@ -322,9 +323,14 @@ fn whole_statement(
         return Err(fail(sqlstate::INDETERMINATE_DATATYPE, message).into());
     }
     let tables = std::mem::take(&mut compiler.table_names);
+    // PostgreSQL reads the body of a DO at each run.
+    let local_times =
+        if let Action::Do(_) = action { Default::default() } else { std::mem::take(&mut compiler.local_times) };
+    compiler.unit.bytes += local_times.bytes();
     let unit = compiler.finish(text);
     // What it may do is known only once its functions are linked in.
-    let description = Description { parameters, columns, tables, copied_columns, ..Description::default() };
+    let description =
+        Description { parameters, columns, tables, copied_columns, local_times, ..Description::default() };
     Ok(Compiled { action, description, unit })
 }
 
@@ -362,6 +368,7 @@ impl<'run> Compiler<'run> {
             in_stored_text: false,
             authors_zone: Zone::UTC,
             zone_uses: Zone::uses(),
+            local_times: Default::default(),
             in_argument_default: false,
             in_identity_default: false,
             is_copying: false,

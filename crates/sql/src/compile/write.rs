@@ -10,7 +10,9 @@ use tidemark_value::{CastContext, Type};
 use super::scope::{Relation, Scope};
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Check, Identity, Index, Privilege, RowRule, Table, TableColumn, Trigger, VERSION, split_name};
+use crate::catalog::{
+    Check, Dependency, Identity, Index, Privilege, RowRule, Table, TableColumn, Trigger, VERSION, split_name,
+};
 use crate::ddl::widens;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Assumptions, Change, Conflict, Expr, Insert, Slot, Unit, Write, WriteKind};
@@ -85,6 +87,7 @@ pub struct CompiledRule {
     /// Whether it also reads no clock, so that a row which has passed it once always does.
     pub is_lasting: bool,
     pub assumes: Assumptions,
+    pub dependencies: BTreeSet<Dependency>,
 }
 
 pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> Result<CompiledRule> {
@@ -99,6 +102,7 @@ pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> R
         is_steady,
         is_lasting: is_steady && !compiler.unit.reads_clock,
         assumes: compiler.unit.assumes,
+        dependencies: compiler.catalog.dependencies,
         frame_slots: compiler.unit.frame_slots,
     })
 }

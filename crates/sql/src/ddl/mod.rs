@@ -29,6 +29,7 @@ mod sequence;
 mod table;
 pub mod temporary;
 mod texts;
+mod tried_types;
 mod trigger;
 mod unique;
 mod user_type;

@@ -98,6 +98,7 @@ fn conclude_or_await(
         }
         // It will not commit.
         Finding::Absent | Finding::Awaiting => {
+            validation.require_not_outdated(catalog.access)?;
             statement.unvalidated.push(validation);
             Ok(())
         }

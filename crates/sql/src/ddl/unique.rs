@@ -78,6 +78,7 @@ pub fn add(
         Finding::Passed => validation.adopt(table, index, catalog),
         // It will not commit. The index is there only so that the statements that follow can be described.
         Finding::Absent | Finding::Awaiting => {
+            validation.require_not_outdated(catalog.access)?;
             statement.unvalidated.push(validation);
             index::add(table, name, shape, written.kind, catalog)
         }

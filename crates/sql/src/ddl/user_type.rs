@@ -6,7 +6,7 @@ use tidemark_value::{Field, Modifier, Type};
 
 use super::dependents::{Removal, objects_depend};
 use super::texts::Watch;
-use super::{Statement, column, domain, excuse, indexed_types, missing, owner, rename, table};
+use super::{Statement, column, domain, excuse, indexed_types, missing, owner, rename, table, tried_types};
 use crate::catalog::{Catalog, StoredType, TypeKind, full_name, literal, name_beside, own_name, quoted, uses_type};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::Word;
@@ -30,6 +30,7 @@ pub fn run(written: &TypeStatement, statement: &mut Statement, catalog: &mut Cat
             let stored = find(name, *is_domain, catalog)?
                 .ok_or_else(|| missing(sqlstate::UNDEFINED_OBJECT, "type", &name.to_string()))?;
             indexed_types::require_unaffected(&stored, change, catalog)?;
+            tried_types::end_trials(&stored, Some(change), catalog)?;
             alter(stored, change, statement, catalog)?;
             Ok(match change {
                 TypeChange::Comment(_) => Tag::Comment,
@@ -353,6 +354,7 @@ pub fn drop_all(mut all: Vec<StoredType>, cascade: bool, statement: &mut Stateme
         lines.push(format!("type {}", other.name));
         all.push(other);
     }
+    all.iter().try_for_each(|stored| tried_types::end_trials(stored, None, catalog))?;
     let mut columns = Vec::new();
     for table in catalog.tables()? {
         for (at, column) in table.visible_columns().filter(|(_, it)| is_lost((it.of, it.modifier))) {

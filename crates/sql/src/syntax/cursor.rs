@@ -22,6 +22,11 @@ impl<'text> Cursor<'text> {
         if cursor.peek(0).is_empty() { Ok(tree) } else { Err(cursor.unexpected()) }
     }
 
+    /// In the whole text.
+    pub fn token_count(&self) -> usize {
+        self.tokens.len()
+    }
+
     /// A token as it is written, with any quotes. Past the end there are only empty ones.
     pub fn peek(&self, ahead: usize) -> &'text str {
         self.written(self.next + ahead, self.next + ahead)

@@ -12,13 +12,16 @@ use crate::error::{Checked, syntax_error, too_complex, unsupported};
 use crate::stack;
 
 const NESTING_MAX: usize = 64;
+/// What a token becomes in the tree, with the spare room in its lists.
+const TOKEN_BYTES: usize = 128;
 
 pub fn parse_block(source: &str) -> Checked<Block> {
     Cursor::read(source, |cursor| {
+        let bytes = cursor.token_count() * TOKEN_BYTES + 2 * source.len();
         let columns_win = cursor.eat("# variable_conflict use_column");
         cursor.eat("# variable_conflict error");
         let label = label(cursor)?;
-        Ok(Block { columns_win, ..block(cursor, label, 0)? })
+        Ok(Block { columns_win, bytes, ..block(cursor, label, 0)? })
     })
 }
 
@@ -54,7 +57,7 @@ fn block(cursor: &mut Cursor, label: Option<String>, depth: usize) -> Checked<Bl
     let handlers = if cursor.eat("exception") { handlers(cursor, depth)? } else { vec![] };
     cursor.expect("end")?;
     end_label(cursor, &label)?;
-    Ok(Block { label, declarations, body, handlers, columns_win: false })
+    Ok(Block { label, declarations, body, handlers, columns_win: false, bytes: 0 })
 }
 
 fn handlers(cursor: &mut Cursor, depth: usize) -> Checked<Vec<Handler>> {

@@ -16,6 +16,8 @@ pub struct Block {
     pub handlers: Vec<Handler>,
     /// `#variable_conflict use_column`, before the outermost.
     pub columns_win: bool,
+    /// Roughly the memory that the outermost takes, with all that is in it.
+    pub bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -63,11 +65,6 @@ impl Block {
                 Step::Execute { .. } | Step::ReturnExecuted(_) | Step::Loop { head: LoopHead::Executed { .. }, .. }
             )
         })
-    }
-
-    /// In steps, at any depth.
-    pub fn size(&self) -> usize {
-        self.all_steps().count()
     }
 
     fn all_steps(&self) -> impl Iterator<Item = &Step> {

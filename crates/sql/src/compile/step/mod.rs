@@ -25,9 +25,6 @@ use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
 
 pub use late::{Late, Visible};
 
-/// Of a step as it is written, with a few expressions.
-const STEP_BYTES: usize = 2048;
-
 /// What `RETURN` does.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Returns {
@@ -70,7 +67,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let found = compiler.place("found", Type::Bool, Modifier::None);
         let (found_slot, row_count) = (found.slot, compiler.allocate(1));
         compiler.declare("found", None, Kind::Scalar(found));
-        let late = block.is_dynamic().then(|| block.size() * STEP_BYTES);
+        let late = block.is_dynamic().then_some(block.bytes);
         if let Some(bytes) = late {
             compiler.may_do_anything();
             compiler.unit.bytes += bytes;
