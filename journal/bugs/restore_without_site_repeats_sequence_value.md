@@ -6,7 +6,7 @@
 
 **Cause.** `--accept` guessed how far the site had got, and skipped half of its block.
 
-**Fix.** Nothing is guessed. As the new cluster's catalog is written, such a site gives up all its blocks, and gets what nobody has a claim to in the reserve (`Sequence::replace_blocks_of`). A folder from `backup --without` was always restored so. The skip is deleted.
+**Fix.** Nothing is guessed. As the new cluster's catalog is written, such a site gives up all its blocks, and gets what nobody has a claim to in the reserve (`Sequence::replace_blocks_of`). A folder from `backup --without` was always restored so. The skip is left only for [format 12](earlier_restore_is_accepted_without_skip.md).
 
 **Siblings.** Values that an administrator drew there before the acceptance could be repeats too.
 

@@ -33,6 +33,15 @@ use crate::{
 pub struct Message(pub(crate) Body);
 
 impl Message {
+    /// Whether it tells the time, by a node that has no doubt of that.
+    pub fn has_sure_time(&self) -> bool {
+        match &self.0 {
+            Body::Ping(ping) => ping.is_time_provisional.or(ping.has_time_gap).is_none(),
+            Body::Member { time, has_time_gap, .. } => time.is_some() && has_time_gap.is_none(),
+            _ => false,
+        }
+    }
+
     /// A word for counting messages by.
     pub fn kind(&self) -> &'static str {
         match self.0 {

@@ -43,6 +43,8 @@ pub enum Mistake {
     VouchNeverEnds,
     /// A transaction that is not covered waits for its own clock, and takes every other site's to show the same.
     TrustWallClocks,
+    /// A node that cannot date its log goes on saying so after it has heard the time.
+    TimeGapNeverEnds,
     /// A writer uses a fence as soon as it is granted, without waiting for its clock to reach the start.
     SkipClockWait,
     /// A holder takes a stream that has gone around its relays to be complete a little past its mark.

@@ -89,6 +89,10 @@ impl NetworkTime {
 
     /// Comes before another node's `time` is heard. One that has no such gap dates everything again.
     pub fn hear_of_gap(&mut self, has_gap: bool, time: Tick) {
+        #[cfg(debug_assertions)]
+        if !has_gap && crate::Mistake::TimeGapNeverEnds.is_planted() {
+            return;
+        }
         if !has_gap {
             self.undated_through = None;
         } else if !self.is_shared {

@@ -1,7 +1,7 @@
 //! Stands between one call and the store: enforces READ ONLY and the role's rights, notes which rows were read, and
 //! marks where the SQL layer ends, for the sake of panics. It also puts the keys of temporary tables in their session's [`Room`].
 //!
-//! The notes only serve to queue for rows, and to name the row in a `40001`. Whether a transaction commits never depends on them.
+//! The notes of rows only serve to queue for them, and to name one in a `40001`. Whether a transaction commits never depends on those.
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -61,6 +61,8 @@ pub struct Notes {
     pub reads: Vec<Read>,
     /// The rows that it selected `FOR UPDATE`.
     pub for_update: Vec<Bytes>,
+    /// Whether it is known to have looked at no rows whose writes would be sent to another site. This has no limit.
+    pub has_stayed_home: bool,
 }
 
 /// The row most likely to have made two runs of one call differ, given where the transaction's `snapshot` now stands.
@@ -133,11 +135,15 @@ impl<'a> Guard<'a> {
     }
 
     pub fn keep_notes(&mut self) {
-        self.notes = Some(Notes::default());
+        self.notes = Some(Notes { has_stayed_home: true, ..Notes::default() });
     }
 
     pub fn move_notes_to(&mut self, notes: &mut Notes) {
         self.notes.iter_mut().for_each(|own| std::mem::swap(own, notes));
+    }
+
+    pub fn has_stayed_home(&self) -> bool {
+        self.notes.as_ref().is_some_and(|it| it.has_stayed_home)
     }
 
     pub fn into_notes(self) -> Notes {
@@ -150,6 +156,15 @@ impl<'a> Guard<'a> {
             _ if self.read_only => Some(errors::read_only("a write")),
             Group::Reader => Some(denied(Group::Writer)),
             _ => self.has_denied_schema.then(|| denied(Group::Administrator)),
+        }
+    }
+
+    /// Before a look at `key`, or at a span that starts there, whatever it finds.
+    #[inline]
+    fn note_look(&mut self, key: &[u8]) {
+        if let Some(notes) = self.notes.as_mut().filter(|it| it.has_stayed_home) {
+            let fragment = Fragment::of(key);
+            notes.has_stayed_home = !fragment.is_users() || self.inner.destination(fragment).is_none();
         }
     }
 
@@ -256,6 +271,7 @@ impl Access for Guard<'_> {
         if is_temporary(key) {
             return self.get_temporary(key);
         }
+        self.note_look(key);
         let row = in_storage(|| self.inner.get(key))?;
         self.note(key, row.as_ref());
         Ok(row)
@@ -265,6 +281,7 @@ impl Access for Guard<'_> {
         if is_temporary(&span.start) {
             return self.scan_temporary(span, |inner, span| inner.scan(span, direction, limit));
         }
+        self.note_look(&span.start);
         let page = in_storage(|| self.inner.scan(span, direction, limit))?;
         page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
         Ok(page)
@@ -274,6 +291,7 @@ impl Access for Guard<'_> {
         if is_temporary(key) {
             return self.get_temporary(key);
         }
+        self.note_look(key);
         let row = in_storage(|| self.inner.get_summary(key, summary))?;
         self.note(key, row.as_ref());
         Ok(row)
@@ -289,6 +307,7 @@ impl Access for Guard<'_> {
         if is_temporary(&span.start) {
             return self.scan(span, direction, limit);
         }
+        self.note_look(&span.start);
         let page = in_storage(|| self.inner.scan_summaries(span, direction, limit, summary))?;
         page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
         Ok(page)
@@ -303,6 +322,7 @@ impl Access for Guard<'_> {
         if is_temporary(&scan.0.start) {
             return Ok(None);
         }
+        self.note_look(&scan.0.start);
         let page = in_storage(|| self.inner.scan_packed(scan, summary, packing))?;
         if let Some((page, Notes { reads, .. })) = page.as_ref().zip(self.notes.as_mut()) {
             let rows = page.rows().take(READS_MAX.saturating_sub(reads.len()));
@@ -320,6 +340,7 @@ impl Access for Guard<'_> {
     }
 
     fn is_past_version(&mut self, key: &[u8], version: u64) -> Result<bool, Stop> {
+        self.note_look(key);
         let is_past = in_storage(|| self.inner.is_past_version(key, version))?;
         if is_past {
             self.note(key, None);
@@ -328,6 +349,7 @@ impl Access for Guard<'_> {
     }
 
     fn last_written(&mut self, key: &[u8]) -> Result<Option<Position>, Stop> {
+        self.note_look(key);
         in_storage(|| self.inner.last_written(key))
     }
 
@@ -335,6 +357,7 @@ impl Access for Guard<'_> {
         if is_temporary(key) {
             return Ok(self.get_temporary(key)?.map(|row| row.value));
         }
+        self.note_look(key);
         in_storage(|| self.inner.peek(key))
     }
 
@@ -342,6 +365,7 @@ impl Access for Guard<'_> {
         if is_temporary(&span.start) {
             return self.scan_temporary(span, |inner, span| inner.peek_page(span, direction, limit));
         }
+        self.note_look(&span.start);
         in_storage(|| self.inner.peek_page(span, direction, limit))
     }
 

@@ -297,6 +297,9 @@ pub struct Report {
     /// Whether any call of the run could have changed or locked rows, whatever came of it.
     #[cbor(skip)]
     pub has_tried_to_write: bool,
+    /// [`Notes::has_stayed_home`], for the call that failed.
+    #[cbor(skip)]
+    pub has_failed_at_home: bool,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -661,6 +664,7 @@ impl Report {
             misplacement: None,
             has_notified: None,
             has_tried_to_write: false,
+            has_failed_at_home: false,
             locks: Vec::new(),
             has_claimed: false,
             needs_leader: false,

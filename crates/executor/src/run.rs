@@ -232,6 +232,7 @@ impl Run<'_> {
             result => Error::apart(result)?,
         };
         let unused_locks = result.as_ref().map_or_else(|_| draws.take_unused_locks(), |it| it.unused_locks.clone());
+        let has_failed_at_home = result.is_err() && call.seen.is_none() && guard.has_stayed_home();
         let end = match (result, call.seen) {
             (Ok(Answer { unvalidated: indexes, .. }), _) if !indexes.is_empty() => {
                 End::NeedsValidation { call: index, indexes }
@@ -251,7 +252,7 @@ impl Run<'_> {
         let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
         let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
         let taken = draws.claiming.take_taken();
-        Ok(Next::End(Report { last_values, unused_locks, guesses, taken, ..report(end) }.into()))
+        Ok(Next::End(Report { last_values, unused_locks, guesses, taken, has_failed_at_home, ..report(end) }.into()))
     }
 
     /// What must hold before any of its calls.

@@ -238,6 +238,12 @@ impl Portals {
         self.by_name.named.values().any(|portal| numbers.contains(&portal.number))
     }
 
+    /// The number of the oldest that has a name, and has yet to be executed.
+    pub fn oldest_unexecuted(&self) -> Option<u64> {
+        let unexecuted = self.by_name.named.values().filter(|it| matches!(it.progress, PortalProgress::Bound(_)));
+        unexecuted.map(|portal| portal.number).min()
+    }
+
     /// Closes all but the first `count` that were ever bound.
     pub fn close_after(&mut self, count: u64) {
         self.by_name.retain(|portal| portal.number < count);

@@ -148,6 +148,7 @@ impl Simulation {
                 .for_each(|machine| machine.lost_members.push(node.member)),
             Fault::SetWallClock(node, wall) => {
                 let wall_zero = wall - self.now;
+                self.history.time_gaps.note_wall_clock(self.now, wall_zero);
                 self.wall_error_max = self.wall_error_max.max(wall_zero.since(EPOCH)).max(EPOCH.since(wall_zero));
                 (self.machine_mut(node).wall_zero, self.machine_mut(node).is_wall_set) = (wall_zero, true);
             }
@@ -220,6 +221,8 @@ impl Simulation {
         if !self.machine(node).is_wall_set {
             self.set_wall_clock(node, jumps);
         }
+        self.history.time_gaps.note_wall_clock(self.now, self.machine(node).wall_zero);
+        self.history.time_gaps.note_start(self.now, node);
         self.open_store(node);
         let applied = saved_in(&self.machine(node).disk.store);
         let mut tuning = self.mix.tuning.clone();
@@ -272,6 +275,7 @@ impl Simulation {
         };
         self.wall_error_max = self.wall_error_max.max(error);
         self.machine_mut(node).wall_zero = if self.dice.chance(0.5) { EPOCH + error } else { EPOCH - error };
+        self.history.time_gaps.note_wall_clock(self.now, self.machine(node).wall_zero);
     }
 
     fn describe(&self, fault: &Fault) -> String {

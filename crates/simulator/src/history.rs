@@ -32,6 +32,7 @@ pub struct History {
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
     pub settlements: Settlements,
+    pub time_gaps: crate::time_gaps::TimeGaps,
     /// Kept only if the cluster has standbys.
     pub stored: crate::check::standby::Stored,
 }

@@ -54,6 +54,7 @@ mod settlements;
 mod simulation;
 mod sql;
 mod tampering;
+mod time_gaps;
 mod topology;
 mod trace;
 mod transfers;

@@ -144,6 +144,11 @@ impl Simulation {
             return Ok(());
         }
         let _span = tracing::info_span!("on", node = %self.name(node)).entered();
+        if let Task::Input(Input::Message { from, message }) = &task
+            && message.has_sure_time()
+        {
+            self.history.time_gaps.note_sure_time(node, *from);
+        }
         let performed = match task {
             Task::Input(input) => self.input(node, input),
             Task::ReadWallClock => self.input(node, Input::WallClock(self.machine(node).wall_zero + self.now)),
@@ -317,7 +322,12 @@ impl Simulation {
                 self.write_log(node, write)?;
             }
             Output::WithdrawStop => self.begin_to_withdraw_stop(node),
-            Output::Apply(apply) => self.apply(node, apply),
+            Output::Apply(apply) => {
+                if apply.view.is_some() {
+                    self.history.time_gaps.note_view_made(node, apply.batch.applied);
+                }
+                self.apply(node, apply);
+            }
             Output::Answer { ticket, outcome } => self.answer(node, ticket, outcome)?,
             Output::ReleaseOutcomes => self.release_outcomes(node)?,
             Output::WithdrawView => self.withdraw_view(node)?,

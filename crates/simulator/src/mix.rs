@@ -98,6 +98,10 @@ impl Mix {
         }
     }
 
+    pub fn has_wall_jumps(&self) -> bool {
+        self.faults.wall_jumps > 0.0
+    }
+
     /// Has every node start with its wall clock seconds or an hour off, each time anew.
     pub fn start_with_wrong_clocks(&mut self) {
         self.faults.wall_jumps = 1.0;

@@ -308,6 +308,7 @@ impl Simulation {
         if view.is_some() {
             let is_copied = self.machine(node).disk.rot.is_copied();
             ensure!(!is_copied, Durability, "{} serves from a copy of another's damaged store", self.name(node));
+            self.history.time_gaps.note_view_served(self.now, node, batch.applied);
             let process = self.process(node);
             let served = std::mem::replace(&mut process.writers.served, batch.applied);
             process.writers.has_withdrawn = false;

@@ -26,6 +26,12 @@ fn ignoring_a_fence_is_caught() {
 }
 
 #[test]
+fn a_gap_in_the_time_that_never_ends_is_caught() {
+    let seeds = (0..).filter(|&seed| Mix::draw(seed).has_wall_jumps());
+    check_among(seeds, Mistake::TimeGapNeverEnds, &[Concern::Freshness]);
+}
+
+#[test]
 fn skipping_the_clock_wait_is_caught() {
     check(Mistake::SkipClockWait, WRONG_ANSWERS);
 }

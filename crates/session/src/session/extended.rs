@@ -247,6 +247,7 @@ impl<H: Host> Session<H> {
         let Execute { name, max_rows, .. } = frame.decode()?;
         let name = name.unwrap_or_default();
         let rows_max = u32::try_from(max_rows).ok().filter(|&rows_max| rows_max > 0);
+        self.answer_before_executing().await?;
         let has_failed = self.block.status == BlockStatus::Failed;
         if has_failed && let Ok(portal) = self.portals.get_mut(&name) {
             self.block.check_accepts(portal.prepared.command())?;

@@ -34,6 +34,14 @@ impl<H: Host> Session<H> {
         if may_outlast { self.execute_calls(Ending::StayOpen).await } else { Ok(()) }
     }
 
+    /// The same before an Execute. A portal is used up by its own, and by any write.
+    pub(super) async fn answer_before_executing(&mut self) -> Result<()> {
+        match self.block.savepoints.newest().and_then(|_| self.portals.oldest_unexecuted()) {
+            Some(number) => Box::pin(self.answer_before_closing(number..number + 1, u64::MAX)).await,
+            None => Ok(()),
+        }
+    }
+
     /// After a ROLLBACK TO.
     pub(super) fn keep_counters_in_block(&mut self) -> Result<()> {
         let Some(transaction) = &self.block.transaction else { return Ok(()) };

@@ -11,8 +11,6 @@ use crate::history::History;
 
 /// Lags are exact to the microsecond, but drift is not.
 const ROUNDING: Duration = Duration::from_millis(1);
-/// From which a node doubts its wall clock.
-const CLOCK_BEHIND_MIN: Duration = Duration::from_secs(10);
 /// A site rounds another's lead up by as much as this.
 const LEAD_STEP: Duration = Duration::from_millis(10);
 
@@ -27,6 +25,8 @@ struct Claim {
     lag: Duration,
     /// The part of that which allows for a writer's time being ahead. A slow link can make that too much.
     time_lead: Duration,
+    /// Whether the node that gave the lag may have been unable to date its log.
+    may_be_undated: bool,
 }
 
 pub fn check(history: &History, placement: &Placement, clock_error: Duration) -> Result<(), Violation> {
@@ -45,6 +45,7 @@ pub fn check(history: &History, placement: &Placement, clock_error: Duration) ->
             position,
             lag: finished.lag,
             time_lead: Duration::ZERO,
+            may_be_undated: history.time_gaps.excuse(|leader| leader.site == node.site, began, ended),
         });
         acknowledged.extend(submission.writes().then_some((ended, position)));
     }
@@ -60,7 +61,9 @@ pub fn check(history: &History, placement: &Placement, clock_error: Duration) ->
             "a connection to {} went from {previous} back to {position} at {began:?}, with no warning",
             placement.node_name(node)
         );
-        claims.push(Claim { node, began, noted: began, freshness, position, lag, time_lead });
+        let view_from = if read.used_older_view { Duration::ZERO } else { began };
+        let may_be_undated = history.time_gaps.excuse(|it| it == node, view_from, read.ended);
+        claims.push(Claim { node, began, noted: began, freshness, position, lag, time_lead, may_be_undated });
     }
     claims.iter().try_for_each(|claim| check_claim(claim, &acknowledged, placement, clock_error + ROUNDING))
 }
@@ -92,7 +95,7 @@ pub fn check_leads(
 }
 
 fn check_claim(
-    &Claim { node, began, noted, freshness, position, lag, time_lead }: &Claim,
+    &Claim { node, began, noted, freshness, position, lag, time_lead, may_be_undated }: &Claim,
     acknowledged: &[(Duration, Position)],
     placement: &Placement,
     clock_error: Duration,
@@ -110,8 +113,8 @@ fn check_claim(
         );
     }
     let age = (EPOCH + noted).since(position.tick);
-    // Only a clock that is far behind its log makes a node say that it cannot tell, which it does by giving all the time there has been.
-    let is_undated = clock_error > CLOCK_BEHIND_MIN && lag + clock_error >= EPOCH.since(Tick(0));
+    // A node says that it cannot tell by giving all the time there has been.
+    let is_undated = may_be_undated && lag + clock_error >= EPOCH.since(Tick(0));
     ensure!(
         is_undated || lag <= age + time_lead + clock_error,
         Freshness,

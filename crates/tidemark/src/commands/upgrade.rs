@@ -55,6 +55,10 @@ pub async fn run(Arguments { dry_run, without, watched }: Arguments) -> anyhow::
     ensure!(format > Format::default(), "the nodes run a release from before rolling upgrades; see docs/upgrading.md");
     if behind(&nodes, format).is_none() {
         say!("The cluster is in {format}, the newest that its nodes know. There is nothing to do.");
+    } else if nodes.iter().flat_map(|it| &it.1).any(awaits_acceptance) {
+        bail!(
+            "some restored rows have yet to be accepted, so nothing was changed. Run `tidemark restore --accept` first"
+        );
     } else if dry_run {
         say!("The cluster is ready for {format}. After that, no node can go back to the earlier release.");
     } else {
@@ -62,6 +66,11 @@ pub async fn run(Arguments { dry_run, without, watched }: Arguments) -> anyhow::
         say!("The cluster is now in {format}. No node can go back to the earlier release.");
     }
     Ok(())
+}
+
+/// Only its format tells the acceptance that a cluster's sequences may have to be moved on.
+fn awaits_acceptance(status: &NodeStatus) -> bool {
+    status.core.format < Format::THIRTEEN && !status.core.placement.restored_unaccepted.is_empty()
 }
 
 async fn put_in_force(roster: &Roster, members: &[&Member], format: Format) -> anyhow::Result<()> {

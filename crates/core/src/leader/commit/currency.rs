@@ -103,7 +103,7 @@ impl Currency {
             let (table, mode) = (fragment.table, context.holding(fragment).map_or(Mode::Own, |holding| holding.mode));
             let is_waived = mode == Mode::Report || context.plan.waives(table.layout);
             // Only a block can have read a report copy, and it must see what any write does.
-            let is_skipped = is_waived && mode != Mode::Report && !wants_present;
+            let is_skipped = context.plan.waives(table.layout) && !wants_present;
             if table.layout < LayoutId::PRIVATE || mode == Mode::Own || is_skipped {
                 continue;
             }

@@ -28,6 +28,8 @@ pub struct CheckingRequestId {
 pub struct Findings {
     /// The other owners among whose rows its leader has looked for an earlier attempt.
     owners: BTreeSet<OwnerId>,
+    /// Whether a fruitless write has asked no owner, as it [stayed at home](Execution::stays_home).
+    has_spared_owners: bool,
     /// The referrals under which no attempt can commit any more.
     pub(super) withdrawn: Vec<Referral>,
 }
@@ -48,7 +50,10 @@ impl Execution {
         }
         let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
         let position = Some(run.receipt.position);
-        let asks_all = commits || self.transaction.request_id_checked_for < position;
+        let stays_home = self.stays_home(&run.report);
+        let has_spared = &mut self.transaction.request_id_findings.has_spared_owners;
+        let owes_question = self.is_fruitless_write && std::mem::replace(has_spared, stays_home) && !stays_home;
+        let asks_all = commits || owes_question || self.transaction.request_id_checked_for < position;
         let copies = BTreeSet::from_iter(self.transaction.copies_relied_on().filter(|&it| self.may_be_written(it)));
         let owners = &mut self.transaction.request_id_findings.owners;
         let known = owners.len();
@@ -70,6 +75,15 @@ impl Execution {
             true => self.ask_sites_about_request_id(Some(Ok(run)), program),
             false => self.ask_leader_about_request_id(Some(Ok(run)), program),
         }
+    }
+
+    /// Whether its block goes on, and none of this run's statements can have been meant to write another site's rows. A draw, or a write
+    /// that has left only this site's rows alone, is then no "sold out" from an owner, and a local booking must wait for nobody.
+    pub(super) fn stays_home(&self, report: &Report) -> bool {
+        let mut writes = report.answers.iter().filter(|it| it.can_write && (it.is_fruitless || it.can_change_rows));
+        self.ending == Ending::StayOpen
+            && (matches!(report.end, End::Done) || report.has_failed_at_home)
+            && writes.all(|it| it.notes.has_stayed_home)
     }
 
     /// For a transaction that cannot run. The program has no calls, and does not commit.

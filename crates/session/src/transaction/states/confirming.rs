@@ -5,6 +5,7 @@
 //! recent enough for what was read, and the transaction runs again, and stays, at or after that.
 //! A block that allows no lag has every writer asked before its first answer, since its snapshot cannot move afterwards.
 
+use tidemark_base::Fragment;
 use tidemark_core::{CopiesRead, Freshness, LockerId, Outcome, Refusal, Reliance, Request};
 use tidemark_executor::Program;
 
@@ -50,12 +51,17 @@ impl Transaction {
         let wants_present = may_read_more || allows_no_lag && !self.has_answered();
         // A wait would cost it its lease or its window, which only a block that will write has any use for.
         let will_write = ending == Ending::StayOpen && (is_at_grant || self.pass.is_some() || self.habit.is_some());
-        let follows_fruitless_write = self.needs_confirming() && !will_write;
+        let read = interactive.map_or(read_on_view, |it| it.copies_read());
+        // Even a confirmation that asks nobody gives a newer position, which a report copy would have to reach.
+        let is_settled = |(rows, summary): (Fragment, _)| {
+            self.location.plan.waives(rows.table.layout) || self.confirmed_reads.iter().any(|it| it == (rows, summary))
+        };
+        let follows_fruitless_write = self.needs_confirming() && !will_write && !read.iter().all(is_settled);
         if !is_fruitless_write && !follows_fruitless_write && !wants_present {
             return None;
         }
         let mut reads = self.confirmed_reads.clone();
-        let has_read_more = reads.merge(interactive.map_or(read_on_view, |it| it.copies_read()));
+        let has_read_more = reads.merge(read);
         let freshness = Freshness { max_lag: demanded.max_lag.filter(|_| wants_present), after: None };
         // Only the leader knows how far the site's own rows have got.
         let lacks_present = (wants_present || is_fruitless_write && !is_at_grant) && !self.has_seen_present;

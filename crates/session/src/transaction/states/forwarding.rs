@@ -131,7 +131,8 @@ impl Execution {
         program: Program,
     ) -> State {
         let transaction = &*self.transaction;
-        let is_outcome = self.is_fruitless_write || self.ending == Ending::Commit && self.is_block;
+        let stays_home = matches!(&run, Some(Ok(run)) if self.stays_home(&run.report));
+        let is_outcome = self.is_fruitless_write && !stays_home || self.ending == Ending::Commit && self.is_block;
         let is_part = |call: &Call| changed(call.settings.as_deref(), WRITE_OWNERS).is_some();
         let sites = match transaction.route.site() {
             Some(site) => vec![site],

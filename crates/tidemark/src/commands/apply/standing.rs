@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use tidemark_base::{Appointment, LayoutId, Plan, PlanSpec, Settings};
+use tidemark_base::{Appointment, Format, LayoutId, Plan, PlanSpec, Settings};
 use tidemark_core::ChangeStatus;
 use tidemark_plan::Cluster;
 use tidemark_server::{NodeStatus, Plans};
@@ -21,6 +21,7 @@ pub const IF_ADMIN_SITES_ARE_LOST: &str =
     "If no admin site will come back, name them all in one `tidemark retire --lost`";
 
 pub struct Standing {
+    pub format: Format,
     pub in_force: Plan,
     /// The plan that an unfinished change leads to, or else the one in force.
     pub aim: Plan,
@@ -95,6 +96,7 @@ impl Standing {
         let unfinished = change.filter(|it| !it.has_ended).cloned();
         let number = change.map_or(in_force.placement.number, |it| it.number);
         Ok(Self {
+            format: status.core.format,
             highest_number: number.max(status.core.placement.last_decided),
             aim: aim.as_ref().filter(|_| unfinished.is_some()).unwrap_or(&in_force).to_plan(),
             in_force: in_force.to_plan(),

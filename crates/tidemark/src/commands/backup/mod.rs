@@ -18,6 +18,7 @@ pub mod restore;
 pub(super) mod schema;
 pub mod take;
 mod unaccepted;
+mod unsaved_values;
 mod workspace;
 
 use std::time::Duration;

@@ -5,10 +5,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use tidemark_base::{Placement, PlacementSpec};
+use tidemark_base::{Format, Placement, PlacementSpec};
+use tidemark_harness::Writer;
 use tidemark_plan::Cluster;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
+use super::unsaved_values;
 use crate::commands::apply::standing::Standing;
 use crate::commands::apply::{nodes, progress};
 use crate::commands::retire::{indexes, moved_rows};
@@ -22,6 +24,13 @@ pub async fn accept(folder: &Folder) -> anyhow::Result<()> {
     let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
     indexes::require_none(&indexes::mend(&endpoints, &topology).await?)?;
     moved_rows::require_none_of(&endpoints, &topology, |_| owners.clone()).await?;
+    // Nothing says which release has restored it, but it cannot be upgraded before it is accepted.
+    if standing.format < Format::THIRTEEN {
+        for site in topology.sites.iter().filter(|site| owners.contains(&site.as_str())) {
+            let skipped = unsaved_values::skip(Writer::new(endpoints.direct(site)?, 0)).await;
+            skipped.with_context(|| format!("cannot move the sequences on at {site}"))?;
+        }
+    }
     close_only(folder, &[]).await?;
     say!("The restored rows of {} are open to writers.", owners.join(", "));
     Ok(())
