@@ -14,6 +14,6 @@ Just before the removal, and before an heir is made the admin site, it now needs
 **Why not a rule about listeners alone.** A handshake may take any time, and a port may have business with one site only. The port's own nodes are the only witness that is always in a position to know.
 
 **What stays the operator's word.** A connection that is refused, or gets no reply in 2 s, counts as gone, or no burnt port could be retired. So a port that neither the operator nor any site reaches is given up
-while it runs. Nor does a command that is itself suspended see what happens meanwhile.
+while it runs. A command that was itself suspended [begins again](bugs/port_that_returns_while_retire_is_suspended_is_given_up.md).
 
 **We expected many tests to need the new flag.** Of the 202 scripts that retire a port, three did, and one of the Rust tests. The others kill it first.

@@ -177,7 +177,14 @@ impl Retirement {
             step == RetirementStep::Gather && next.losses().any(|it| it.holders.values().any(Vec::is_empty));
         let next = match step {
             RetirementStep::HandOver | RetirementStep::Stock => PlacementSpec { deferred: [].into(), ..next },
-            _ if ends_here => PlacementSpec { deferred: [].into(), ..next },
+            // Rows without a copy stay closed, and are loaded from a backup. Should the heir be lost meanwhile, only its own backup
+            // can tell which of them it had, so no standby may have some.
+            _ if ends_here => {
+                let had_no_copy = |key: &_| next.losses().any(|it| it.holders.get(key).is_some_and(Vec::is_empty));
+                let mut spec = placement.defer_standbys_copies(next.clone());
+                spec.deferred.retain(|key, _| key.0 >= crate::LayoutId::PRIVATE && had_no_copy(key));
+                spec
+            }
             _ => placement.defer_standbys_copies(next),
         };
         let mut plan = routes.with_placement(Placement::new(PlacementSpec { number, ..next }), in_force);

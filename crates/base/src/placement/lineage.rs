@@ -75,6 +75,12 @@ impl Placement {
         }
     }
 
+    /// The retired sites that were never sites of this cluster, as in one that was restored. Nothing says which groups they were in.
+    pub fn retired_before_founding(&self) -> impl Iterator<Item = SiteId> {
+        let retired = self.spec().heirs.keys().filter_map(|name| self.site_ever_named(name));
+        retired.filter(|&site| !self.has_site(site) && !self.lineage.ranks.contains(&site))
+    }
+
     /// The placement that `spec` describes, as the next after this one.
     pub fn followed_by(&self, spec: PlacementSpec) -> Self {
         let mut lineage = Lineage { founders: self.founders(), ..self.lineage.clone() };

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, ClusterView, Fate, Fragment, Keys, LayoutId, Mode, OwnerId, Position, Provenance, SiteId, Stop, Trace,
+    Access, ClusterView, Fate, Fragment, Keys, LayoutId, Mode, OwnerId, Placement, Position, Provenance, SiteId, Stop,
+    Trace,
 };
 
 use super::{FirstTry, GET_UNITS, Lookout, Run, request_id_key};
@@ -54,7 +55,9 @@ impl Run<'_> {
             let trace = |position, record| Trace { position, record, outline: Default::default(), fate: Fate::Kept };
             uses.extend(version.and_then(|it| Some((home, trace(it.position, it.value?)))));
         }
-        let is_shared = |it: &Fragment| it.table.layout >= LayoutId::PRIVATE && placement.authors(it.owner).len() > 1;
+        let is_shared = |it: &Fragment| {
+            it.table.layout >= LayoutId::PRIVATE && possible_authors(placement, it.owner).nth(1).is_some()
+        };
         // A repeat that sees what its first try wrote at one owner may go on to write at another.
         let may_be_written = |it: &Fragment| match placement.writers(it.owner).contains(&site) {
             true => is_shared(it),
@@ -108,9 +111,10 @@ impl Run<'_> {
                 uses.extend(found.map(|(position, it)| (home, it.trace(position, Fate::Kept))));
             }
         }
-        let members = placement.authors(owner).iter().filter(|_| placement.authors(owner).len() > 1);
+        let members =
+            possible_authors(placement, owner).filter(|_| possible_authors(placement, owner).nth(1).is_some());
         let keepers =
-            members.flat_map(|&home| placement.writers(placement.owner_of(home)).iter().copied().chain([home]));
+            members.flat_map(|home| placement.writers(placement.owner_of(home)).iter().copied().chain([home]));
         for home in BTreeSet::from_iter(keepers.filter(|&it| self.is_foreign(it))) {
             let everywhere = Fragment::receipts((LayoutId::HOME, placement.owner_of(home)));
             let found = self.receipt_in(everywhere, &key_at(home))?.filter(|(_, it)| it.is_of_restored());
@@ -123,6 +127,13 @@ impl Run<'_> {
         let ids = Fragment::requests(self.placement().owner_of(home));
         self.placement().holding(self.site(), ids).is_none_or(|it| it.mode != Mode::Own)
     }
+}
+
+/// Those that are known, and for a group any site that it may have had before a restore.
+fn possible_authors(placement: &Placement, owner: OwnerId) -> impl Iterator<Item = SiteId> {
+    let is_group = !placement.has_site(SiteId(owner.0)) && !placement.is_retired(SiteId(owner.0));
+    let unknown = is_group.then(|| placement.retired_before_founding());
+    placement.authors(owner).iter().copied().chain(unknown.into_iter().flatten())
 }
 
 /// FNV-1a. Two ids with one hash only wait for each other.

@@ -20,6 +20,17 @@ pub struct DumpedTypes {
     definitions: BTreeMap<String, (TypeDefinition, Vec<i64>)>,
 }
 
+/// What a later type must have in common with an earlier one. Each label must name the same value in any case.
+#[derive(Clone, Copy, PartialEq)]
+enum Likeness {
+    /// It is known to be the same type, whose fields may have been renamed.
+    Same,
+    /// It may be another, so only its name tells what a field means.
+    Other,
+    /// As for another, and all else must be the same too.
+    Exact,
+}
+
 impl DumpedTypes {
     /// Each statement comes with any ranks.
     pub fn of<'dump>(statements: impl Iterator<Item = (&'dump str, &'dump [i64])>) -> Self {
@@ -69,7 +80,7 @@ impl DumpedTypes {
     /// A type that takes the values of `written` where the types are those of `now`, and shows them as they were. It has no constraints.
     pub(super) fn stand_in(&self, written: &TypeName, now: &Self) -> TypeName {
         let base = self.base(written);
-        match self.is_alike(&base, (now, &base), true) {
+        match self.is_alike(&base, (now, &base), Likeness::Exact) {
             true => base,
             false => TypeName { name: "text".into(), modifiers: Vec::new(), array: base.array, of_column: None },
         }
@@ -77,13 +88,27 @@ impl DumpedTypes {
 
     /// The first column of the table that `statement` makes whose labels may mean other values in that of `later`, under its types.
     /// The later table may have more columns.
-    pub fn relabelled_column(&self, statement: &str, (now, later): (&Self, &str)) -> Checked<Option<String>> {
-        let mut pairs = created_table(statement)?.columns.into_iter().zip(created_table(later)?.columns);
-        Ok(pairs.find(|(old, new)| !self.is_alike(&old.type_name, (now, &new.type_name), false)).map(|it| it.0.name))
+    pub fn relabelled_column(&self, statement: &str, later: (&Self, &str)) -> Checked<Option<String>> {
+        self.first_misfit(statement, later, Likeness::Same)
     }
 
-    /// Whether each label of `written` names the same value in `later`. If it `is_strict`, all else must be the same too.
-    fn is_alike(&self, written: &TypeName, (now, later): (&Self, &TypeName), is_strict: bool) -> bool {
+    /// The same for a table that only has the same name, and whose fields may mean other things too.
+    pub fn unlike_column(&self, statement: &str, later: (&Self, &str)) -> Checked<Option<String>> {
+        self.first_misfit(statement, later, Likeness::Other)
+    }
+
+    fn first_misfit(
+        &self,
+        statement: &str,
+        (now, later): (&Self, &str),
+        likeness: Likeness,
+    ) -> Checked<Option<String>> {
+        let mut pairs = created_table(statement)?.columns.into_iter().zip(created_table(later)?.columns);
+        Ok(pairs.find(|(old, new)| !self.is_alike(&old.type_name, (now, &new.type_name), likeness)).map(|it| it.0.name))
+    }
+
+    fn is_alike(&self, written: &TypeName, (now, later): (&Self, &TypeName), likeness: Likeness) -> bool {
+        let is_strict = likeness == Likeness::Exact;
         let (written, later) = (self.base(written), now.base(later));
         match (self.find(&written), now.find(&later)) {
             (None, None) => !is_strict || written == later,
@@ -96,8 +121,12 @@ impl DumpedTypes {
             }
             (Some((TypeDefinition::Composite(old), _)), Some((TypeDefinition::Composite(new), _))) => {
                 (!is_strict || old.len() == new.len())
-                    && old.iter().zip(new).all(|((_, old), (_, new))| self.is_alike(old, (now, new), is_strict))
+                    && old.iter().zip(new).all(|((old_name, old), (new_name, new))| {
+                        (likeness == Likeness::Same || old_name == new_name) && self.is_alike(old, (now, new), likeness)
+                    })
             }
+            // The text is read as it is, and the operator has said that the column means the same.
+            (None, _) | (_, None) => likeness == Likeness::Other,
             _ => false,
         }
     }
@@ -143,6 +172,16 @@ mod tests {
         assert!(is_relabelled(&[10, 20], "'cancelled', 'held', 'booked'", &[10, 15, 20]));
         assert!(is_relabelled(&[10, 20], "'booked', 'held'", &[10, 20]));
         assert!(is_relabelled(&[], "'held', 'booked', 'cancelled'", &[10, 15, 20]));
+    }
+
+    #[test]
+    fn the_fields_of_another_type_go_by_their_names() {
+        let of = |fields| types("'held'", &[10], fields);
+        let (saved, now) = (of(", bay integer, tier integer"), of(", tier integer, bay integer"));
+        assert!(TableParts::of_copy(TABLE, (&saved, &now), "copy").unwrap().create.contains("legs text[]"));
+        assert_eq!(saved.unlike_column(TABLE, (&now, TABLE)).unwrap().as_deref(), Some("legs"));
+        assert_eq!(saved.unlike_column(TABLE, (&saved, TABLE)).unwrap(), None);
+        assert_eq!(saved.relabelled_column(TABLE, (&now, TABLE)).unwrap(), None);
     }
 
     #[test]

@@ -64,6 +64,8 @@ pub fn types(objects: &Objects, rows: &mut Rows) {
             ]);
         }
         add_array(rows, defined.oid, &defined.name, defined.schema);
+        // `pg_dump` writes a COLLATE for any column whose collation is not that of its type.
+        rows.amend(defined.stored.domain().map(|it| ("typcollation", Value::from(collation(it.of)))));
     }
 }
 

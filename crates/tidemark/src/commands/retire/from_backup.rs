@@ -358,15 +358,23 @@ impl Backup {
         (!fits).then(|| format!("its columns were {}", saved.columns.join(", ")))
     }
 
-    /// Why its labels might not name the same values in the `present` schema. The types of another table have their own ranks.
+    /// Why its labels might not name the same values in the `present` schema.
     fn relabelled(&self, saved: &Table, present: &Manifest) -> Option<String> {
-        let now = present.tables.iter().find(|it| is_same(saved, it))?;
+        let same = present.tables.iter().find(|it| is_same(saved, it));
+        let now = same.or(present.tables.iter().find(|it| it.qualified_name() == saved.qualified_name()))?;
         let has_ranks = [&self.manifest, present].iter().all(|it| it.schema.iter().any(|it| !it.ranks.is_empty()));
         let find = || {
             let later = (&present.types(), present.statement_of(now)?);
-            anyhow::Ok(self.manifest.types().relabelled_column(self.manifest.statement_of(saved)?, later)?)
+            let (types, statement) = (self.manifest.types(), self.manifest.statement_of(saved)?);
+            anyhow::Ok(match same {
+                Some(_) => types.relabelled_column(statement, later)?,
+                None => types.unlike_column(statement, later)?,
+            })
         };
         match find().transpose()? {
+            Ok(column) if has_ranks && same.is_none() => {
+                Some(format!("the labels or the fields of its column {column} are not those that were saved"))
+            }
             Ok(column) if has_ranks => Some(format!("a label of its column {column} has been renamed")),
             Ok(_) if self.trusts_names => None,
             Ok(column) => Some(format!(

@@ -9,7 +9,7 @@ use crate::commands::apply::standing::Standing;
 use crate::output::say;
 
 /// Lines about one table and owner each.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Losses {
     whole: Vec<String>,
     incomplete: Vec<String>,

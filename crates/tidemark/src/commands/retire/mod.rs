@@ -32,7 +32,8 @@ use tidemark_base::{Heirs, Stage};
 
 use self::backups::Backups;
 use self::job::Job;
-use self::watch::{ECHOES_FOR, Listeners, WATCHED_FOR, Watch};
+use self::losses::Losses;
+use self::watch::{ECHOES_FOR, Interrupted, Listeners, WATCHED_FOR, Watch};
 use crate::commands::backup::continuous::copy_ends::note_of_copies;
 use crate::commands::backup::continuous::lost_port::remove_extracted;
 use crate::local::{Folder, FolderArgument};
@@ -40,6 +41,8 @@ use crate::output::{note, say};
 use crate::survey::Roster;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the command begins again because its watch was interrupted.
+const RESTARTS_MAX: u32 = 2;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -82,11 +85,23 @@ pub struct Arguments {
     timeout: Option<u64>,
 }
 
-/// The lost sites go first and together, since no change can end while one is away. The live ones then hand over in turn.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (start, mut shown) = (Instant::now(), None);
+    for _ in 0..RESTARTS_MAX {
+        match attempt(&arguments, start, &mut shown).await {
+            Err(error) if error.is::<Interrupted>() => note!("Beginning again, since {Interrupted}."),
+            outcome => return outcome,
+        }
+    }
+    attempt(&arguments, start, &mut shown).await
+}
+
+/// The lost sites go first and together, since no change can end while one is away. The live ones then hand over in turn.
+/// `--accept` covers only what the first attempt has `shown`.
+async fn attempt(arguments: &Arguments, start: Instant, shown: &mut Option<Losses>) -> anyhow::Result<()> {
     let (folder, names) = (arguments.folder.open()?, arguments.sites.join(", "));
     let unchanged = || format!("cannot retire {names}; nothing has been changed");
-    let (start, heirs) = (Instant::now(), arguments.heirs().with_context(unchanged)?);
+    let heirs = arguments.heirs().with_context(unchanged)?;
     let timeout = Duration::from_secs(arguments.timeout.unwrap_or(u32::MAX.into()));
     let (lost, live, watch) = sort_out(&folder, heirs, timeout).await.with_context(unchanged)?;
     let time_left = timeout.saturating_sub(start.elapsed().saturating_sub(ECHOES_FOR + WATCHED_FOR));
@@ -99,9 +114,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let deadline = tokio::time::Instant::now() + time_left;
     while let Some(heirs) = turns.next() {
         let (is_lost, sites) = (heirs == lost, list(heirs.keys()));
-        let job = Job::prepare(folder.clone(), heirs, is_lost, backup.clone(), watch.clone(), &arguments).await;
-        let job =
+        let job = Job::prepare(folder.clone(), heirs, is_lost, backup.clone(), watch.clone(), arguments).await;
+        let mut job =
             job.with_context(|| if has_begun { format!("cannot go on to retire {sites}") } else { unchanged() })?;
+        if is_lost {
+            job.shown = shown.get_or_insert(job.shown).clone();
+        }
         let (lacks_consent, doubts) = (!job.given_up.is_empty() && !arguments.lost, job.doubts().await?);
         if !arguments.yes {
             doubts.iter().for_each(|doubt| note!("warning: {doubt}."));

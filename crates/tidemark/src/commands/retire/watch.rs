@@ -1,10 +1,11 @@
 //! Finds out whether a site has stopped. Giving up one that has not loses all that it goes on to confirm.
 //!
 //! Silence counts only while the other sites are listening, and only if the site's own nodes do not answer either. The watch goes on
-//! while the backup is read, since a site that has been back meanwhile may have written what was not read.
+//! while the backup is read, since a site that has been back meanwhile may have written what was not read. For the same reason a
+//! watch with a gap proves nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use tokio::net::TcpStream;
@@ -23,6 +24,20 @@ pub const ECHOES_FOR: Duration = Duration::from_millis(1500);
 const DEAF_MAX: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KNOCKS_AWAITED_FOR: Duration = Duration::from_millis(300);
+
+/// The watch has a gap, in which a site may have come back and stopped again.
+#[derive(Debug)]
+pub struct Interrupted;
+
+impl std::fmt::Display for Interrupted {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(
+            "this command was suspended or reached no site for a while, and a lost site may have been back meanwhile",
+        )
+    }
+}
+
+impl std::error::Error for Interrupted {}
 
 /// The leaders of the other sites.
 pub struct Listeners {
@@ -44,6 +59,9 @@ struct Seen {
     heard: BTreeSet<String>,
     /// By site.
     signs: BTreeMap<String, Sign>,
+    /// By both clocks, since the first stands still while the machine sleeps.
+    awake_at: Option<(Instant, SystemTime)>,
+    has_gap: bool,
 }
 
 /// That a node has not stopped, or may not have.
@@ -102,7 +120,19 @@ impl Listeners {
         self.others.members.extend(hand_over);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (seen, receiver) = watch::channel(Seen::default());
+        // A round may be long because a node is slow, so that says nothing of this process.
+        let pulse = seen.clone();
+        runtime.spawn(async move {
+            loop {
+                pulse.send_modify(|it| {
+                    it.has_gap = it.is_interrupted();
+                    it.awake_at = Some((Instant::now(), SystemTime::now()));
+                });
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        });
         let rounds = async move {
+            let mut led_at = Instant::now();
             while !seen.is_closed() && !nodes.is_empty() {
                 let began = Instant::now();
                 let knocks = nodes.iter().map(|it| tokio::spawn(knock(it.clone(), seen.clone())));
@@ -112,7 +142,11 @@ impl Listeners {
                     let _ = tokio::time::timeout(patience.saturating_sub(began.elapsed()), knock).await;
                 }
                 let heard = self.ask().await;
+                if !self.leaders.is_empty() {
+                    led_at = Instant::now();
+                }
                 seen.send_modify(|seen| {
+                    seen.has_gap |= led_at.elapsed() > WATCHED_FOR;
                     seen.as_of = Some(began);
                     seen.listening_since = self.leaders.iter().map(|(site, it)| (site.clone(), it.1)).collect();
                     seen.heard.extend(heard);
@@ -148,7 +182,10 @@ impl Watch {
             }
             require_none(&seen.doubts(sites), has_consent)?;
             let has_listened = |site| seen.listening_since.get(site).is_some_and(|&it| it + WATCHED_FOR <= now);
-            let Some(deaf) = survivors.iter().find(|&site| !has_listened(site)) else { return Ok(()) };
+            let Some(deaf) = survivors.iter().find(|&site| !has_listened(site)) else {
+                ensure!(!seen.is_interrupted(), Interrupted);
+                return Ok(());
+            };
             ensure!(
                 start.elapsed() < DEAF_MAX,
                 "{deaf} has not kept one leader for long enough to say whether {} still runs",
@@ -173,6 +210,11 @@ pub fn require_none(doubts: &[String], has_consented: bool) -> anyhow::Result<()
 }
 
 impl Seen {
+    fn is_interrupted(&self) -> bool {
+        let since = |(steady, wall): (Instant, SystemTime)| steady.elapsed().max(wall.elapsed().unwrap_or_default());
+        self.has_gap || self.awake_at.is_some_and(|it| since(it) > ECHOES_FOR)
+    }
+
     fn doubts(&self, sites: &BTreeSet<String>) -> Vec<String> {
         let words = |(site, sign): (&String, &Sign)| match sign {
             Sign::Answers { advice: Some(advice), .. } => format!("{site} is running: {advice}"),
