@@ -14,8 +14,9 @@ notices only a changed answer. So two blocks that used a row as a mutex both com
 A call keeps only the position as of which it was given its locks. The replay finds the rows again, and the leader compares them with the locks of
 the transactions that have committed since. It does so as it commits, one transaction at a time, so a run that was made ahead needs no more care.
 
-Memory ends at a change of leader, and after two generations of 16 MB. A plain lock from before then is refused. A claim must outlast both, so a
+Memory ends at a change of leader, and after two generations of 16 MB. A plain lock or a table's from before then is refused. A claim must outlast both, so a
 plain lock's commit also deletes the claims that it beats. It peeks for them, which is no read, and so involves no other lane unless there is one.
 
 **What is left.** A claim can be made between a plain lock's run ahead and its commit. Only memory then knows of the conflict, as it does of any
-between a claim and a `LOCK TABLE`, and a new leader lets that claimant commit. The same goes for a `LOCK TABLE` that should lose.
+between a claim and a `LOCK TABLE`, and a new leader lets that claimant commit. A forwarded block's plain lock is known only to
+the leader that it goes to ([open](bugs/two_blocks_of_one_site_lock_one_row.md)).

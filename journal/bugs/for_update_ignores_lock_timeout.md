@@ -6,7 +6,7 @@
 
 **Cause.** Only advisory locks read the setting, and nothing told of a place that had run out.
 
-**Fix.** The setting bounds the wait in a row's line. If a place runs out first, [only one commits](../ended-locks.md).
+**Fix.** The setting bounds the wait in a row's line, [without an error](lock_timeout_fails_locks_that_do_not_conflict.md). Then [only one commits](../ended-locks.md).
 
 **Siblings.** See `skip_locked_gives_row_that_is_locked`.
 

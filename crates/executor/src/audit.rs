@@ -55,6 +55,8 @@ pub(crate) struct Written {
     pub has_any: bool,
     /// The same, without a write that has stopped the run.
     pub has_stored: bool,
+    /// Whether a call that is in force has changed the catalog.
+    pub has_defined: bool,
     rows: u64,
     /// See [`Report::large_writes`].
     pub large: Vec<(usize, u64)>,
@@ -72,6 +74,7 @@ impl Written {
             has_rows: false,
             has_any: false,
             has_stored: false,
+            has_defined: false,
             rows: 0,
             large: Vec::new(),
         }
@@ -85,6 +88,7 @@ impl Written {
             return;
         }
 
+        self.has_defined |= guard.has_written_schema;
         self.rows += guard.rows_written;
         if is_large_write(guard.rows_written, self.rows) {
             self.large.push((call, self.rows));

@@ -54,12 +54,12 @@ pub(crate) fn end(program: &Program, access: &mut dyn Access) -> Result<(), Erro
     Upkeep::Release(program.seed, all.split_off_others(&kept), None).apply(access)
 }
 
-/// For a program that commits, and `has_effects` or not. Leaves in `locks` those that its leader must judge, and ends the claims that they beat.
+/// For a program that commits, and `has_effects` or `has_defined` something. Leaves in `locks` those that its leader must judge, and ends the claims that they beat.
 #[inline]
 pub(crate) fn end_locks(
     program: &Program,
     locks: &mut Vec<(u64, RowLock)>,
-    has_effects: bool,
+    (has_effects, has_defined): (bool, bool),
     access: &mut dyn Access,
 ) -> Result<(), Error> {
     if locks.is_empty() {
@@ -71,8 +71,8 @@ pub(crate) fn end_locks(
     locks.retain(|&(call, _)| has_guarded && in_force[call as usize]);
     for (call, lock) in locks {
         // `LOCK TABLE` holds up nobody, so a migration of a busy table would never win.
-        let is_migration =
-            lock.kind == LockKind::Table && program.calls.iter().any(|it| it.statement.may_change_schema());
+        let is_migration = lock.kind == LockKind::Table
+            && (has_defined || program.calls.iter().any(|it| it.statement.changes_schema()));
         lock.since = program.calls[*call as usize].locked_at.filter(|_| may_refuse && !is_migration);
         lock.holder = program.seed;
         if lock.kind == LockKind::Plain && !lock.is_of_table() {

@@ -207,6 +207,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     }
     if program.commit && matches!(report.end, End::Done) {
         let has_effects = report.has_written || report.needs_leader;
+        let has_defined = report.has_defined;
         let mut locks = std::mem::take(&mut report.locks);
         let check = || {
             if let Some(holder) = program.lock_holder {
@@ -220,7 +221,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
             zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))?;
             crate::claims::end(program, access)?;
-            crate::claims::end_locks(program, &mut locks, has_effects, access)?;
+            crate::claims::end_locks(program, &mut locks, (has_effects, has_defined), access)?;
             if notifications::are_pending(access) {
                 forwarded::admit_notifications(program, &report, access)?;
                 notifications::publish(program.seed, program.process_id, access)?;

@@ -291,6 +291,9 @@ pub struct Report {
     /// Whether the transaction has notifications or claims, so that only the leader can commit it.
     #[cbor(skip)]
     pub needs_leader: bool,
+    /// Whether a call that is in force has changed the catalog.
+    #[cbor(skip)]
+    pub has_defined: bool,
     /// Whether any call of the run has written, be it a row or the schema.
     #[cbor(skip)]
     pub has_written: bool,
@@ -521,9 +524,11 @@ impl Statement {
         self.parameters.iter().zip(inferred).all(|(&read, &of)| read == of || is_widened(read, of))
     }
 
-    pub fn may_rename_label(&self) -> bool {
+    /// Whether it may change how a stored value is shown: an enum's labels, or a composite type's attributes.
+    pub fn may_change_labels(&self) -> bool {
+        let has_both = |one, other| self.has_word(&[one]) && self.has_word(&[other]);
         self.may_change_schema()
-            && (self.starts_with(&["DO"]).is_some() || self.has_word(&["RENAME"]) && self.has_word(&["VALUE"]))
+            && (self.starts_with(&["DO"]).is_some() || has_both("RENAME", "VALUE") || has_both("TYPE", "ATTRIBUTE"))
     }
 
     /// For one that does not compile, so that only its words can tell whether it would write.
@@ -669,6 +674,7 @@ impl Report {
             has_claimed: false,
             needs_leader: false,
             has_written: false,
+            has_defined: false,
         }
     }
 

@@ -129,6 +129,7 @@ impl Run<'_> {
             locks: if program.commit { draws.row_locks.all } else { Vec::new() },
             needs_leader,
             has_written: written.has_any,
+            has_defined: written.has_defined,
             has_tried_to_write,
             ..Report::new(answers, End::Done)
         })

@@ -34,7 +34,7 @@ pub enum Change {
     Sequence,
     /// DDL, or another `search_path`.
     Names,
-    /// `RENAME VALUE`.
+    /// `RENAME VALUE`, or a change of a composite type's attributes.
     Labels,
     /// Of any setting.
     Setting,

@@ -142,7 +142,11 @@ impl Retries {
         let goes_on = matches!(conclusion, Conclusion::Open(..) | Conclusion::CallFailed(..));
         let Some(open) = self.open.take_if(|_| !goes_on) else {
             // It has gone on from a savepoint after a refusal or a timeout, which looked like its end.
-            if let (Conclusion::Failed(_, Cause::AnswerChanged { retry_hint, .. }), None) = (conclusion, &self.hint) {
+            if let (
+                Conclusion::Failed(_, Cause::AnswerChanged { retry_hint, .. } | Cause::LockLost { retry_hint, .. }),
+                None,
+            ) = (conclusion, &self.hint)
+            {
                 self.hint = retry_hint.take().map(|hint| (hint, now));
             }
             return;
@@ -150,7 +154,7 @@ impl Retries {
         let last_read = self.last_read.take();
         open.group_read.inspect(|&shape| forecast.note_block(shape, is_write));
         let hint = match conclusion {
-            Conclusion::Failed(_, Cause::AnswerChanged { retry_hint, .. }) => {
+            Conclusion::Failed(_, Cause::AnswerChanged { retry_hint, .. } | Cause::LockLost { retry_hint, .. }) => {
                 match (open.first_try, retry_hint.as_ref().map(|hint| &hint.remedy)) {
                     (Some((kind, true)), _) => forecast.note_wrong(kind),
                     (Some((kind, false)), Some(Remedy::Lease(it))) => forecast.note_loss(kind, it.clone(), now),

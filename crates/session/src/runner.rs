@@ -550,6 +550,8 @@ impl<H: Host> Runner<H> {
         match cause {
             Cause::Error(error) | Cause::StaleStatement(_, error) => error.clone(),
             Cause::Refused(refusal) => self.explain_refusal(refusal),
+            Cause::LockLost { is_claim: true, .. } => tidemark_sql::claims::claim_lost(),
+            Cause::LockLost { .. } => self.explain_refusal(&Refusal::LockLost),
             Cause::RefusedAt(site, refusal) => {
                 self.host.record(Metric::Refused(refusal));
                 errors::refused_at(refusal, &self.plan(), [self.location.site, *site], |it| self.table_name(it))

@@ -295,7 +295,7 @@ fn footprint(key: &ByteVec) -> usize {
     key.len() + 2 * size_of::<ByteVec>()
 }
 
-fn claim_lost() -> SqlError {
+pub fn claim_lost() -> SqlError {
     fail(sqlstate::SERIALIZATION_FAILURE, "this transaction has lost its claim on a row")
         .with_detail("Its node was out of touch with the site's leader for too long, or another has committed with a plain lock on the row.")
         .with_hint("Retry the transaction.")

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_base::Position;
-use tidemark_core::{LockerId, Outcome, Queueing, Refusal, Request, View};
+use tidemark_core::{LockerId, Outcome, Queueing, Request, View};
 use tidemark_value::Result;
 
 use super::Runner;
@@ -31,6 +31,7 @@ impl<H: Host> Runner<H> {
         let is_read = queueing.is_for_next_transaction();
         let timeout = limit.timeout.map(|timeout| if is_read { timeout / 2 } else { timeout });
         let began = self.host.now();
+        // That ends the wait without an error: the line cannot tell whether those ahead have a conflicting lock.
         let lock_timeout = queueing.lock_timeout().filter(|&it| limit.left(began).is_none_or(|left| it < left));
         let wait = lock_timeout.map_or(TimeLimit { timeout, ..*limit }, |it| TimeLimit { began, timeout: Some(it) });
         let Submission { outcome, was_cancelled } = self.submit(request, wait).await;
@@ -39,7 +40,6 @@ impl<H: Host> Runner<H> {
         match outcome {
             _ if was_cancelled => Err(errors::cancelled()),
             Outcome::Finished(_) => Ok(outcome),
-            Outcome::Refused(Refusal::TimedOut) if lock_timeout.is_some() => Err(errors::lock_timed_out()),
             _ if limit.has_timed_out(self.host.now()) && !is_read => Err(errors::timed_out()),
             _ => Ok(outcome),
         }

@@ -378,7 +378,7 @@ impl<H: Host> Session<H> {
                 (Change::Write, writes),
                 (Change::Sequence, writes || draws),
                 (Change::Names, call.statement.may_change_schema()),
-                (Change::Labels, call.statement.may_rename_label()),
+                (Change::Labels, call.statement.may_change_labels()),
             ];
             changes.into_iter().filter(|it| it.1).for_each(|(change, _)| self.note_change(change, kept));
         }

@@ -73,6 +73,11 @@ pub enum Cause {
         /// Whether `tidemark.lookups_may_lapse` would have let it go on.
         is_outrun_lookup: bool,
     },
+    /// Its own site's leader has answered [`Refusal::LockLost`], or has found that a claim is gone.
+    LockLost {
+        is_claim: bool,
+        retry_hint: Option<Box<RetryHint>>,
+    },
     /// The statement was prepared under another schema than the one at the position where it ran.
     StaleStatement(Arc<Statement>, SqlError),
     /// An earlier attempt has committed, at the position in the results, and its answers cannot be repeated.

@@ -584,15 +584,29 @@ impl Transaction {
         }
     }
 
+    /// The same for one that ends it.
+    fn cause_of_end(&mut self, error: SqlError, succeeded: usize, ending: Ending) -> Cause {
+        if ending == Ending::Commit && error.message == tidemark_sql::claims::claim_lost().message {
+            return Cause::LockLost { is_claim: true, retry_hint: self.retry_hint(None, &[], false) };
+        }
+        self.cause_of(error, succeeded)
+    }
+
     /// For a replay of `call` that read `reads`, and did not give the answer that the client saw.
     fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
         let is_outrun_lookup = self.is_outrun_lookup(call);
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
+        let retry_hint = self.retry_hint(row.as_ref(), reads, only_reads);
+        Cause::AnswerChanged { call, row, retry_hint, is_outrun_lookup }
+    }
+
+    /// What it leaves for its retry, if a replay that read `reads` has lost, most likely for this `row`.
+    fn retry_hint(&mut self, row: Option<&Bytes>, reads: &[Read], only_reads: bool) -> Option<Box<RetryHint>> {
         let has_asked_for_lease =
             self.leased_retry().is_some() || self.earlier_rehearsal.is_some() || self.pass.is_some();
         // A lease would have the owner's own clients wait for this site's link.
-        let retry_hint = if self.route.site().is_some() {
+        if self.route.site().is_some() {
             None
         } else if only_reads && !has_asked_for_lease {
             let program = std::mem::replace(&mut self.program, Program::empty());
@@ -600,8 +614,8 @@ impl Transaction {
         } else if self.client_time > LEASED_CLIENT_TIME_MAX {
             None
         } else {
-            let rows = self.rows_for_retry(row.as_ref(), reads);
-            let uses = self.interactive.as_ref().map(|it| it.uses_of(&rows, self.answered, row.as_ref()));
+            let rows = self.rows_for_retry(row, reads);
+            let uses = self.interactive.as_ref().map(|it| it.uses_of(&rows, self.answered, row));
             let rows = (rows, uses.unwrap_or_default());
             let earlier = self.rehearsal().map(Arc::as_ref);
             // Another window holds up less than a lease does.
@@ -612,8 +626,7 @@ impl Transaction {
                     Rehearsal::new((self.cheap_calls(), !self.has_unanswered()), rows, self.client_time, earlier);
                 Box::new(RetryHint { first: first.statement.clone(), remedy: remedy(Arc::new(rehearsal)) })
             })
-        };
-        Cause::AnswerChanged { call, row, retry_hint, is_outrun_lookup }
+        }
     }
 
     /// The rows that its retry queues for, if a replay that read `reads` has lost, most likely for the `culprit`. There may be too

@@ -619,7 +619,7 @@ impl Execution {
                 let results = Results { answers, last_values, unused_locks, receipt, warning };
                 return State::Concluded(Conclusion::CallFailed(self.transaction, results, cause));
             }
-            End::Failed(error) => Some(transaction.cause_of(error, answers.len())),
+            End::Failed(error) => Some(transaction.cause_of_end(error, answers.len(), self.ending)),
             End::Changed { call, reads } => {
                 answers.clear();
                 Some(transaction.answer_changed(call, &reads))

@@ -77,6 +77,9 @@ impl Renewal {
             Some(Sending::Updates)
         } else if can_name_rows && actions.has(Actions::DELETE) {
             Some(Sending::Replacements)
+        } else if can_name_rows && (owes_updates || !self.changes_values) {
+            // A reload would erase the rows that a consumer has kept since their deletion.
+            None
         } else {
             can_reload.then_some(Sending::Reload)
         }

@@ -38,6 +38,7 @@ fn of_two_holders_the_second_to_commit_loses_if_their_locks_conflict() {
         (TABLE, PLAIN, LOST),
         (CLAIM, TABLE, LOST),
         (TABLE, CLAIM, LOST),
+        (CLAIM, &format!("{TABLE}; DO $$ BEGIN NULL; END $$"), LOST),
         (share, "SELECT take()", LOST),
         (CLAIM, "SELECT id FROM all_jobs WHERE id = 1 FOR KEY SHARE", LOST),
         (CLAIM, "SELECT EXISTS (SELECT FROM all_jobs WHERE id = 1 FOR UPDATE)", LOST),
@@ -122,11 +123,9 @@ fn a_handler_releases_the_locks_of_its_block_and_no_others() {
 fn lock_timeout_ends_the_wait_for_a_row() {
     let (_cluster, [mut holder, mut other]) = start("sites = { A = 1 }", ["A", "A"]);
     holder.value(&format!("BEGIN; {PLAIN}"));
-    other.check(
-        &format!("BEGIN; SET LOCAL lock_timeout = 50; SAVEPOINT s; {PLAIN}"),
-        "BEGIN; SET; SAVEPOINT; !55P03; failed",
-    );
+    let began = std::time::Instant::now();
+    assert_eq!(other.value(&format!("BEGIN; SET LOCAL lock_timeout = 50; {PLAIN}")), "1");
+    assert!(began.elapsed().as_millis() < 900, "it has waited for the holder's place to run out");
     holder.check("COMMIT", WON);
-    assert_eq!(other.value(&format!("ROLLBACK TO s; SET LOCAL lock_timeout = 0; {PLAIN}")), "1");
-    other.check("COMMIT", WON);
+    other.check("COMMIT", LOST);
 }

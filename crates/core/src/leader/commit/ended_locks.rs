@@ -1,7 +1,7 @@
 //! The locks with which transactions have lately committed, in this leader's memory. journal/ended-locks.md has the reasons.
 //!
 //! Two blocks can be given one row: a place in its [line](super::row_queues) may be lost, and claims do not look there. The first
-//! to commit leaves its locks here, and the other is refused. So is a plain lock from a time of which this leader knows too little.
+//! to commit leaves its locks here, and the other is refused. So is any lock but a claim, from a time of which this leader knows too little.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -50,7 +50,8 @@ impl EndedLocks {
     fn is_lost(&self, lock: &RowLock) -> bool {
         let Some(since) = lock.since else { return false };
         let (table, is_plain) = (RowLock::table_of(&lock.key), lock.kind == LockKind::Plain);
-        if is_plain && (since < self.began || self.forgotten.get(table).is_some_and(|&latest| since < latest)) {
+        let is_unknown = since < self.began || self.forgotten.get(table).is_some_and(|&latest| since < latest);
+        if is_unknown && lock.kind != LockKind::Claim {
             return true;
         }
         // A commit that has written nothing may be sent again.

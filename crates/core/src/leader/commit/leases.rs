@@ -6,7 +6,7 @@
 //! - It keeps those fences, which hold off other sites' writes to its rows.
 //! - The clock of its lane stands still, if a step would bring other sites' writes into view or make a copy incomplete.
 //!   The site's other transactions go on meanwhile, at that same tick.
-//! - This site's transactions wait if they would change a row that it has queued for or, if it is a retry, any that it has read.
+//! - This site's transactions wait if they would change or lock a row that it has queued for or, if it is a retry, any that it has read.
 //!   Rows that it writes blind or has deferred are left open to them.
 //!
 //! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Span, Summary, Tick};
+use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, RowLock, Span, Summary, Tick};
 
 use super::early::fences::Claim;
 use super::environment::{Arrival, Environment};
@@ -33,6 +33,7 @@ use crate::{LockerId, Tuning};
 
 /// After last tries have held the late clock, it goes on unheld for this many times as long.
 const RESTS_PER_HOLD: u32 = 4;
+const LOST_TABLE_MEMORY: Duration = Duration::from_secs(5);
 
 pub(in crate::leader) struct Leases {
     context: Arc<Context>,
@@ -48,6 +49,8 @@ pub(in crate::leader) struct Leases {
     late_rests_until: Moment,
     /// Until when the early clock stays at a tide for a client that has just committed, and is expected straight back.
     lingers_until: Option<Moment>,
+    /// The tables whose lock a block has lost, each with the time until which its retry is expected. A rehearsal does not show that lock.
+    lost_tables: BTreeMap<Bytes, Moment>,
 }
 
 /// The fences of a lease, in either lane.
@@ -92,6 +95,7 @@ impl Leases {
             overdue_until: None,
             late_rests_until: Moment(0),
             lingers_until: None,
+            lost_tables: BTreeMap::new(),
         }
     }
 
@@ -305,10 +309,8 @@ impl Leases {
             None => {
                 lease.is_respected_by(now, it)
                     && (lease.protects(ran.writes.keys())
-                        || ran
-                            .locks()
-                            .iter()
-                            .any(|lock| lease.rows.contains(&lock.key) && !lease.open_rows.contains(&lock.key))
+                        || lease.protects(ran.locks().iter().map(|lock| &lock.key))
+                        || lease.is_retry && ran.locks().iter().any(|lock| self.is_of_lost_table(now, lock))
                         || ran.ranges().iter().any(|span| lease.protects_part_of(span)))
             }
         };
@@ -330,6 +332,17 @@ impl Leases {
             self.leases.iter().find(|(_, lease)| it.retry_lease_asked_at.is_none() && is_in_way(lease))?;
         lease.note_giving_way(now, it, &self.context.tuning);
         Some(Blocker::LeasedRow(locker))
+    }
+
+    /// A block has been refused for one of these `locks`.
+    pub fn note_lost_locks(&mut self, now: Moment, locks: &[RowLock]) {
+        self.lost_tables.retain(|_, until| now < *until);
+        let tables = locks.iter().filter(|lock| lock.is_of_table());
+        self.lost_tables.extend(tables.map(|lock| (lock.key.clone(), now + LOST_TABLE_MEMORY)));
+    }
+
+    fn is_of_lost_table(&self, now: Moment, lock: &RowLock) -> bool {
+        self.lost_tables.get(RowLock::table_of(&lock.key)).is_some_and(|&until| now < until)
     }
 
     /// A block whose turn has come is waiting for rows that others have.

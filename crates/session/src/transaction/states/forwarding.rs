@@ -46,6 +46,10 @@ impl Execution {
             (Refusal::Stopped(Stop::NotOwned(written)), Some(read)) if written.is_users() => {
                 refused_at(None, Refusal::Stopped(Stop::NotHeld(read)))
             }
+            (Refusal::LockLost, _) if site.is_none() => {
+                let retry_hint = self.transaction.retry_hint(None, &[], false);
+                State::Concluded(Conclusion::Failed(None, Cause::LockLost { is_claim: false, retry_hint }))
+            }
             _ => refused_at(site, refusal),
         }
     }

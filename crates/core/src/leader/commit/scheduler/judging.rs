@@ -164,6 +164,7 @@ impl Scheduler {
             return Decision::End(Outcome::Refused(Refusal::NoStandby));
         }
         if !self.ended_locks.end(ran.locks(), position) {
+            self.leases.note_lost_locks(env.now, ran.locks());
             return Decision::End(Outcome::Refused(Refusal::LockLost));
         }
         let timeouts = &self.context.tuning.timeouts;
