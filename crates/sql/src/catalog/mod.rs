@@ -503,6 +503,10 @@ pub fn key(kind: u8, name: &str) -> Bytes {
     fragment.key(&[&[kind], name.as_bytes(), &[0]].concat())
 }
 
+pub fn table_key(name: &str) -> Bytes {
+    key(TABLE, name)
+}
+
 pub fn garbage_key(id: TableId) -> Bytes {
     key(GARBAGE, &id.serial.to_string())
 }

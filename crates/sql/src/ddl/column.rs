@@ -38,6 +38,7 @@ pub fn find(table: &Table, name: &str) -> Checked<usize> {
 
 pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     super::indexed_types::require_row_unaffected(&table, true, catalog)?;
+    super::indexed_types::require_declarations_unaffected(&table, None, catalog)?;
     let (old, added) = (table.clone(), table.columns.len());
     if added >= COLUMNS_MAX {
         return Err(too_many_parts().into());
@@ -92,6 +93,7 @@ fn no_room_for_default(table: &Table) -> SqlError {
 
 /// Its indexes, constraints and sequence go with it.
 pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    super::indexed_types::require_declarations_unaffected(&table, Some(&table.columns[at].name), catalog)?;
     for reader in generated::readers(&table, at) {
         let line = format!("column {reader} of table {}", table.name);
         if !cascade {
@@ -257,6 +259,7 @@ fn set_type(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
+    super::indexed_types::require_declarations_unaffected(&table, Some(&table.columns[at].name), catalog)?;
     let (old, (of, modifier)) = (table.clone(), catalog.resolve_type(written)?);
     let before = &old.columns[at];
     super::table::check_stored_type(&before.name, of)?;

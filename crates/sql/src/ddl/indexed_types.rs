@@ -6,7 +6,9 @@
 use tidemark_value::{Modifier, Value};
 
 use super::texts::Holder;
-use crate::catalog::{Catalog, Dependency, Function, Index, IndexForm, StoredType, Table, type_key, uses_type};
+use crate::catalog::{
+    Catalog, Dependency, Function, Index, IndexForm, StoredType, Table, own_name, table_key, type_key, uses_type,
+};
 use crate::compile::{Binding, Setting, compile_function, formulas_of, meaning};
 use crate::error::{Error, Result};
 use crate::plan::Expr;
@@ -47,11 +49,44 @@ pub fn require_row_unaffected(table: &Table, adds_column: bool, catalog: &mut Ca
     };
     for index in table.indexes.iter().filter(|index| index.is_in_force() && index.has_texts()) {
         let calls = index.form.as_ref().is_some_and(|form| !form.functions.is_empty());
-        if (adds_column || calls) && has_part(table, index, &is_row, catalog)? {
+        let is_starred = adds_column && index.texts().any(|text| has_starred_row(text));
+        if is_starred || (adds_column || calls) && has_part(table, index, &is_row, catalog)? {
             return Err(refusal(table, index, if adds_column { "a new column" } else { "a rename" }));
         }
     }
     Ok(())
+}
+
+/// A function can declare a variable by any table's row or column. `column` is the one that changes, or none for a new one.
+pub fn require_declarations_unaffected(changed: &Table, column: Option<&str>, catalog: &mut Catalog) -> Result {
+    let may_see = |it: &Function| it.is_immutable && names_definition(&it.body, own_name(&changed.name), column);
+    if !catalog.all_functions()?.iter().any(may_see) {
+        return Ok(());
+    }
+    for table in catalog.tables()? {
+        for index in table.indexes.iter().filter(|index| index.is_in_force() && index.has_texts()) {
+            for function in functions_of(&table, index, catalog)? {
+                if may_see(&function) && reads_entry(&function, &table_key(&changed.name), catalog)? {
+                    return Err(refusal(&table, index, "a change to a table's columns"));
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether a body has the name of `table` before that of `column`, or before no column at all.
+fn names_definition(body: &str, table: &str, column: Option<&str>) -> bool {
+    let Ok(words) = words(body) else { return true };
+    (0..words.len()).filter(|&at| words[at].1.is(table)).any(|at| match &words[at + 1..] {
+        [(_, Word::Dot), (_, Word::Name(named)), ..] => column == Some(named),
+        _ => true,
+    })
+}
+
+/// `ROW(t.*)` is spelled out anew whenever it is compiled.
+fn has_starred_row(text: &str) -> bool {
+    words(text).map_or(true, |words| words.windows(2).any(|it| matches!(it, [(_, Word::Dot), (_, Word::Star)])))
 }
 
 fn refusal(table: &Table, index: &Index, what: &str) -> Error {
@@ -96,9 +131,13 @@ fn uses(function: &Function, stored: &StoredType, catalog: &mut Catalog) -> Resu
     if arguments.chain(function.results.iter().map(|it| it.1)).any(|of| uses_type((of, Modifier::None), stored.oid())) {
         return Ok(true);
     }
+    reads_entry(function, &type_key(&stored.name), catalog)
+}
+
+fn reads_entry(function: &Function, entry: &[u8], catalog: &mut Catalog) -> Result<bool> {
     let function = Function { search_path: Some(IndexForm::SEARCH_PATH.to_owned()), ..function.clone() };
     let mut read = Vec::new();
     // What it has read so far counts even if it no longer compiles.
     let _ = Error::apart(compile_function(&function, Default::default(), catalog.access, &mut read))?;
-    Ok(read.iter().any(|it| matches!(it, Dependency::Entry { key, .. } if *key == type_key(&stored.name))))
+    Ok(read.iter().any(|it| matches!(it, Dependency::Entry { key, .. } if key == entry)))
 }

@@ -58,6 +58,7 @@ pub fn column(mut table: Table, old: &str, new: &str, catalog: &mut Catalog) -> 
         return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
     }
     super::indexed_types::require_row_unaffected(&table, false, catalog)?;
+    super::indexed_types::require_declarations_unaffected(&table, Some(old), catalog)?;
     let watch = Watch::of_columns(&table, catalog)?;
     new.clone_into(&mut table.columns[at].name);
     catalog.end_feed_cursors(&mut table)?;

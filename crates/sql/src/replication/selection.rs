@@ -66,7 +66,18 @@ impl Followed {
         let mut renewal = renewal.unwrap_or_else(|| Renewal::between(&former.table, table));
         renewal.changes_keys |= former.table.key_columns() != table.key_columns();
         (former.has_successor, former.ending) = (true, renewal.sending(actions, table));
+        former.take_names_of(table);
         self.beginning = Some((at, former.ending));
+    }
+
+    /// The transaction that ended it may have renamed the table or a column afterwards, and a consumer is sent what that left.
+    fn take_names_of(&mut self, successor: &Table) {
+        let Some((_, last)) = self.definitions.last_mut() else { return };
+        let last = Arc::make_mut(last);
+        last.name.clone_from(&successor.name);
+        for (column, later) in last.columns.iter_mut().zip(&successor.columns).filter(|(_, it)| !it.is_hidden) {
+            column.name.clone_from(&later.name);
+        }
     }
 }
 
