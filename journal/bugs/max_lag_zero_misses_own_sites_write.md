@@ -8,7 +8,7 @@
 
 **Fix.** Every transaction that allows no lag has the leader confirm it once, as the manual says.
 
-**What failed.** A node with a nearly full disk refused the question as it does a write, which `tidemark/node` caught. A request now says when it only asks.
+**What failed.** The question is an empty transaction. A node with a nearly full disk refused that as it does a write, and so did a site that had restarted beside a dead one, where `backup --without` then failed. Three older tests caught it. A request now says when it asks only about own rows, and then passes both guards.
 
 **Cost.** Such a read of the site's own rows pays one round trip within the site.
 

@@ -84,8 +84,14 @@ pub fn function_called(text: &str) -> Option<String> {
 /// One statement on one line, with its constants, but for a role's password. Comments go, so that none can push the rest out.
 pub fn for_log(text: &str) -> String {
     let word = |at: usize| tokens(text).nth(at).map_or(String::new(), |(_, range)| text[range].to_ascii_lowercase());
-    if word(0) == "do" && text.to_ascii_lowercase().contains("password") {
-        return block_without_constants(text);
+    if word(0) == "do" {
+        let constants = tokens(text).filter(|(token, _)| *token == Token::Constant).map(|(_, range)| &text[range]);
+        let body = unquoted(constants.max_by_key(|it| it.len()).unwrap_or_default());
+        if may_give_password(&body) {
+            let mut shown = "DO".to_owned();
+            show_without_constants(&body, true, &mut shown);
+            return shown;
+        }
     }
     let is_of_role = matches!(&*word(0), "create" | "alter") && matches!(&*word(1), "role" | "user" | "group");
     let (mut shown, mut end, mut is_after_password) = (String::new(), 0, false);
@@ -112,23 +118,39 @@ pub fn for_log(text: &str) -> String {
     if is_of_role { shown } else { without_password(shown) }
 }
 
-/// Any constant of a `DO` block may become a password, so all are hidden. Its statements stay.
-fn block_without_constants(text: &str) -> String {
-    let constants = tokens(text).filter(|(token, _)| *token == Token::Constant).map(|(_, range)| &text[range]);
-    let quoted = constants.max_by_key(|it| it.len()).unwrap_or_default();
-    let body = match quoted.strip_prefix('$').and_then(|rest| rest.split_once('$')) {
-        Some((tag, rest)) => rest.strip_suffix(&format!("${tag}$")).unwrap_or(rest).to_owned(),
-        None if quoted.starts_with('\'') => quoted[1..].strip_suffix('\'').unwrap_or_default().replace("''", "'"),
-        None => String::new(),
-    };
-    let (mut shown, mut is_after_password) = ("DO".to_owned(), false);
-    for (token, range) in tokens(&body) {
-        let Some(room @ 1..) = LOGGED_BYTES_MAX.checked_sub(shown.len()) else { return shown + "..." };
+/// Whether a block has the word, or calls code that may have it.
+fn may_give_password(body: &str) -> bool {
+    let is_call =
+        |range: Range<usize>| ["call", "perform"].iter().any(|it| it.eq_ignore_ascii_case(&body[range.clone()]));
+    body.to_ascii_lowercase().contains("password") || tokens(body).any(|(_, range)| is_call(range))
+}
+
+/// Near enough for a log. Anything but a string is empty.
+fn unquoted(constant: &str) -> String {
+    if let Some((tag, rest)) = constant.strip_prefix('$').and_then(|rest| rest.split_once('$')) {
+        return rest.strip_suffix(&format!("${tag}$")).unwrap_or(rest).to_owned();
+    }
+    let Some((prefix, rest)) = constant.split_once('\'') else { return String::new() };
+    let rest = rest.strip_suffix('\'').unwrap_or(rest).replace("''", "'");
+    if prefix.is_empty() { rest } else { rest.replace("\\'", "'").replace("\\n", "\n") }
+}
+
+/// Any constant of such a block may become a password, so all are hidden. Its statements stay, and so do those in the text of an `EXECUTE`.
+fn show_without_constants(body: &str, is_outermost: bool, shown: &mut String) {
+    let (mut is_after_password, mut is_after_execute) = (false, false);
+    for (token, range) in tokens(body) {
+        let Some(room @ 1..) = LOGGED_BYTES_MAX.checked_sub(shown.len()) else { return shown.push_str("...") };
+        if token == Token::Constant && is_after_execute && is_outermost {
+            show_without_constants(&unquoted(&body[range]), false, shown);
+            is_after_execute = false;
+            continue;
+        }
         let written = if token == Token::Constant || is_after_password { HIDDEN } else { &body[range] };
-        is_after_password = written.eq_ignore_ascii_case("password");
+        let is = |word: &str| written.eq_ignore_ascii_case(word);
+        (is_after_password, is_after_execute) =
+            (is("password"), is("execute") || is_after_execute && (is("format") || is("(")));
         shown.extend([" ", &written[..written.ceil_char_boundary(room)]]);
     }
-    shown
 }
 
 /// Cuts any text off where it may go on to give a role's password.
@@ -225,7 +247,11 @@ mod tests {
         }
         assert_eq!(for_log("ALTER ROLE password PASSWORD 'x"), "ALTER ROLE password <hidden>");
         assert_eq!(for_log("ALTER ROLE password LOGIN PASSWORD 'x'"), "ALTER ROLE password LOGIN <hidden>");
-        assert_eq!(for_log("DO $$ CREATE ROLE a PASSWORD 'x' $$"), "DO $$ CREATE ROLE a PASSWORD <hidden>");
+        assert_eq!(for_log("DO $$ CREATE ROLE a PASSWORD 'x' $$"), "DO CREATE ROLE a PASSWORD <hidden>");
+        assert_eq!(
+            for_log("DO $$ EXECUTE 'ALTER ROLE a PASSWORD ''x''' $$"),
+            "DO EXECUTE ALTER ROLE a PASSWORD <hidden>"
+        );
         assert_eq!(
             for_log(&format!("DELETE /*{}*/ FROM t WHERE a = 'b'", " ".repeat(1 << 16))),
             "DELETE FROM t WHERE a = 'b'"

@@ -99,15 +99,15 @@ pub struct Reliance {
     /// Whether the block allows no lag and may go on to read any copy, so that every writer is asked. It counts from format 12.
     #[n(2)]
     pub may_read_more: Option<bool>,
-    /// Set if the request asks for such a position and nothing else.
+    /// Set if the request asks only how far the site's own rows have got.
     #[n(3)]
     pub is_only_question: Option<()>,
 }
 
 impl Request {
-    /// A question needs no more room on the disk than its refusal would.
-    pub fn needs_room(&self) -> bool {
-        self.reliance.as_ref().is_none_or(|it| it.is_only_question.is_none())
+    /// That writes nothing and relies on no other site, so it is answered also where the site takes no writes.
+    pub fn asks_only_for_present(&self) -> bool {
+        self.reliance.as_ref().is_some_and(|it| it.is_only_question.is_some())
     }
 }
 

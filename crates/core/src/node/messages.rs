@@ -166,9 +166,9 @@ impl Node {
 
     pub(super) fn submit(&mut self, now: Moment, ticket: Ticket, request: Request) {
         let is_full = self.gateway.open_count() >= self.context.tuning.limits.requests_max;
-        let lacks_room = self.consensus.is_disk_full && request.needs_room();
-        let refusal = lacks_room.then_some(Refusal::DiskFull).or(is_full.then_some(Refusal::Overloaded));
-        if let Some(refusal) = refusal.or_else(|| self.lack_of_clearance()) {
+        let no_room = self.consensus.is_disk_full.then_some(Refusal::DiskFull);
+        let no_writes = no_room.or_else(|| self.lack_of_clearance()).filter(|_| !request.asks_only_for_present());
+        if let Some(refusal) = no_writes.or(is_full.then_some(Refusal::Overloaded)) {
             return self.outbox.push(refuse(ticket, refusal));
         }
         if let Some(Queueing::Join(locker, keys)) = &request.queueing {

@@ -57,6 +57,17 @@ impl Dependencies {
         Ok((entries.is_empty() || self.entries_hold(entries, access)?) && Dependency::all_hold(others, access)?)
     }
 
+    /// The same for what it has read of functions and sequences.
+    pub fn of_code_hold(&self, access: &mut dyn Access) -> Result<bool> {
+        let is_of_code = |it: &&Dependency| match it {
+            Dependency::Entry { key, .. } => {
+                matches!(key.get(tidemark_base::Fragment::BYTES), Some(&(super::FUNCTIONS | super::SEQUENCE)))
+            }
+            _ => true,
+        };
+        Dependency::all_hold(&Vec::from_iter(self.all.iter().filter(is_of_code).cloned()), access)
+    }
+
     fn entries_hold(&self, entries: &[Dependency], access: &mut dyn Access) -> Result<bool> {
         let marks = self.marks.lock().clone();
         for mark in marks.iter().flatten() {

@@ -36,7 +36,7 @@ struct Whereabouts {
     linkage: Linkage,
     call_depth: usize,
     is_guarding: bool,
-    is_outdated: bool,
+    outdated: super::dynamic::Outdated,
     uses_snapshot: bool,
     tests_under_way: u32,
 }
@@ -198,18 +198,9 @@ impl<'run> Machine<'run> {
     }
 
     fn whereabouts(&self) -> Whereabouts {
-        let Self { frame, frame_slots, call_depth, is_guarding, is_outdated, tests_under_way, .. } = *self;
+        let Self { frame, frame_slots, call_depth, is_guarding, outdated, tests_under_way, .. } = *self;
         let (linkage, uses_snapshot) = (self.linkage.clone(), self.snapshots.in_use);
-        Whereabouts {
-            frame,
-            frame_slots,
-            linkage,
-            call_depth,
-            is_guarding,
-            is_outdated,
-            uses_snapshot,
-            tests_under_way,
-        }
+        Whereabouts { frame, frame_slots, linkage, call_depth, is_guarding, outdated, uses_snapshot, tests_under_way }
     }
 
     fn go_to(&mut self, place: Whereabouts) {
@@ -219,7 +210,7 @@ impl<'run> Machine<'run> {
             linkage: self.linkage,
             call_depth: self.call_depth,
             is_guarding: self.is_guarding,
-            is_outdated: self.is_outdated,
+            outdated: self.outdated,
             uses_snapshot: self.snapshots.in_use,
             tests_under_way: self.tests_under_way,
         } = place;

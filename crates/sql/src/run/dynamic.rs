@@ -31,6 +31,15 @@ impl Executed {
     }
 }
 
+/// What of the plan that runs no longer fits the catalog.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outdated {
+    Nothing,
+    Tables,
+    /// Functions or sequences, and perhaps tables too.
+    Code,
+}
+
 impl<'run> Machine<'run> {
     #[inline(never)]
     pub fn late_step(&mut self, late: &Late, set: &mut Buffer) -> Result<Flow> {
@@ -208,12 +217,12 @@ impl<'run> Machine<'run> {
         let length = self.slots.len();
         self.slots.resize_with(frame + plan.frame_slots, Value::default);
         let linkage = std::mem::replace(&mut self.linkage, Linkage { plan: Some(plan.clone()), routine: None });
-        let outer = (self.frame, self.frame_slots, self.call_depth, self.is_outdated);
-        (self.frame, self.frame_slots, self.call_depth, self.is_outdated) =
-            (frame, plan.frame_slots, self.call_depth + 1, false);
+        let outer = (self.frame, self.frame_slots, self.call_depth, self.outdated);
+        (self.frame, self.frame_slots, self.call_depth, self.outdated) =
+            (frame, plan.frame_slots, self.call_depth + 1, Outdated::Nothing);
         self.schema_changes += u64::from(plan.action.defines());
         let outcome = stack::with_stack(|| run(self));
-        (self.frame, self.frame_slots, self.call_depth, self.is_outdated) = outer;
+        (self.frame, self.frame_slots, self.call_depth, self.outdated) = outer;
         (self.linkage, self.is_guarding) = (linkage, was_guarding);
         self.slots.truncate(length);
         let outcome = outcome?;
@@ -224,16 +233,34 @@ impl<'run> Machine<'run> {
     pub fn notice_schema_changes(&mut self, earlier: u64) -> Result {
         if self.schema_changes > earlier {
             self.inspector = None;
-            self.is_outdated = !self.linkage.plan.as_deref().unwrap_or(self.plan).dependencies.hold(self.access)?;
+            let dependencies = &self.linkage.plan.as_deref().unwrap_or(self.plan).dependencies;
+            self.outdated = if dependencies.hold(self.access)? {
+                Outdated::Nothing
+            } else if dependencies.of_code_hold(self.access)? {
+                Outdated::Tables
+            } else {
+                Outdated::Code
+            };
         }
         Ok(())
     }
 
-    /// Must precede each use of a row, a function or a sequence.
+    /// Must precede each use of a row.
     #[inline]
     pub fn require_current(&self) -> Result {
+        self.require_less_outdated_than(Outdated::Tables)
+    }
+
+    /// The same for a function or a sequence.
+    #[inline]
+    pub fn require_current_code(&self) -> Result {
+        self.require_less_outdated_than(Outdated::Code)
+    }
+
+    #[inline]
+    fn require_less_outdated_than(&self, limit: Outdated) -> Result {
         let hint = "Put the DDL and what follows it in one DO block, or send them as statements of their own.";
-        if self.is_outdated {
+        if self.outdated >= limit {
             Err(unsupported(
                 "using a table, function or sequence after a function that was called has changed the schema",
                 hint,

@@ -75,7 +75,7 @@ impl<'run> Machine<'run> {
                 let [ids, records] = [1, 2].map(|index| values[index].as_array().unwrap_or_default());
                 return crate::dump::requests::restore(text(0), ids, records, self.access);
             }
-            _ if let Some(sequence) = &intrinsic.sequence => self.require_current().map(|()| sequence.clone())?,
+            _ if let Some(sequence) = &intrinsic.sequence => self.require_current_code().map(|()| sequence.clone())?,
             _ => Arc::new(Catalog::new(self.access).sequence_written_as(text(0))?),
         };
         match (intrinsic.operation, &values[1..]) {

@@ -212,7 +212,7 @@ struct Machine<'run> {
     setvals: u64,
     schema_changes: u64,
     /// Whether one of those has changed what the plan that runs was made from.
-    is_outdated: bool,
+    outdated: dynamic::Outdated,
     /// How much of `call_depth` is late steps, which are no calls.
     late_depth: usize,
     /// Whether any plan that has run, or that its functions could, has `FOR UPDATE`.
@@ -483,7 +483,7 @@ impl<'run> Machine<'run> {
             late_depth: 0,
             locks_rows: plan.description.locks_rows,
             schema_changes: 0,
-            is_outdated: false,
+            outdated: dynamic::Outdated::Nothing,
             is_in_stable: false,
         }
     }

@@ -129,7 +129,7 @@ impl<'run> Machine<'run> {
         }
         self.spend(8 + routine.unit.frame_slots / 8)?;
         push_arguments(self)?;
-        self.require_current()?;
+        self.require_current_code()?;
         let (callers_rights, rights) = (self.rights(), self.rights_inside(routine)?);
         if routine.is_definer || routine.search_path.is_some() {
             self.require_no_own_schema(routine)?;

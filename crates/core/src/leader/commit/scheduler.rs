@@ -165,7 +165,7 @@ impl Scheduler {
 
     pub fn submit(&mut self, env: &mut Environment, origin: Origin, forwarded: Forwarded) {
         let (open, request) = (self.transactions.len(), &forwarded.request);
-        let refusal = if env.is_disk_full && request.needs_room() {
+        let refusal = if env.is_disk_full && !request.asks_only_for_present() {
             Some(Refusal::DiskFull)
         } else {
             // Only a run shows whether it must ask anything of a peer that is suspended, or is about to be.

@@ -80,7 +80,8 @@ impl Transaction {
 impl Confirming {
     pub fn request(&self, locker: Option<LockerId>) -> Request {
         let (reads, may_read_more) = (self.1.reads.clone(), self.1.may_read_more.then_some(true));
-        let is_only_question = self.1.freshness.wants_present().then_some(());
+        let is_of_own_rows = reads.iter().next().is_none() && !self.1.may_read_more;
+        let is_only_question = (is_of_own_rows && self.1.freshness.wants_present()).then_some(());
         let reliance = Some(Box::new(Reliance { reads, locker, may_read_more, is_only_question }));
         let (is_under_way, freshness) = (self.0.transaction.has_answered(), self.1.freshness);
         let confirmed = self.0.transaction.confirmed_by_window();

@@ -32,9 +32,12 @@ async fn require_no_gain_of_rights(site: &mut Connection, statements: &[Statemen
     }
     // A foreign key's action runs a table's defaults and checks as that table's owner, and those may call any function.
     let has = |words: &str| statements.iter().any(|it| it.text.to_ascii_uppercase().contains(words));
+    let any_function = "SELECT 1 FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace \
+        WHERE n.nspname NOT IN ('pg_catalog', 'information_schema', 'tidemark') LIMIT 1";
+    let has_function = statements.iter().any(|it| matches!(it.kind, Kind::Ownership { object: Owned::Routine, .. }));
     let tables_run_code =
         ["DELETE SET ", "UPDATE SET ", "UPDATE CASCADE"].iter().any(|action| has(&format!(" ON {action}")))
-            && statements.iter().any(|it| matches!(it.kind, Kind::Ownership { object: Owned::Routine, .. }));
+            && (has_function || finds(site, any_function).await?);
     let mut code = BTreeMap::<_, Vec<_>>::new();
     for statement in statements {
         let Kind::Ownership { owner, object } = &statement.kind else { continue };
