@@ -36,7 +36,9 @@ def postgresql():
             shutil.chown(data, "postgres")
 
         def run(program, *words):
-            return subprocess.run([*owner, f"{programs}/{program}", "-D", data, *words], check=True, capture_output=True, cwd=data)
+            return subprocess.run(
+                [*owner, f"{programs}/{program}", "-D", data, *words], check=True, capture_output=True, cwd=data
+            )
 
         run("initdb", "-U", "postgres", "-A", "trust", "--no-sync", "--locale=C")
         run("pg_ctl", "-l", f"{data}/log", "-o", f"-k {data} -c listen_addresses= -c wal_retrieve_retry_interval=200", "start")
@@ -86,4 +88,6 @@ with cluster("[sites]\nA = 1\n") as (folder, sites), postgresql() as (warehouse,
         not_staged(f"with no rewrite: {control}")
     swapped, renamed = both("rewritten", REWRITE)
     errors = {line.split("ERROR:")[1].strip() for line in open(log) if "ERROR:" in line}
-verdict(bool(swapped or renamed), f"the subscriber after a swap of tables: {swapped}; after a column's rename: {renamed}; {errors}")
+verdict(
+    bool(swapped or renamed), f"the subscriber after a swap of tables: {swapped}; after a column's rename: {renamed}; {errors}"
+)

@@ -35,4 +35,6 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
     lines = {name: audited(text) for name, text in BLOCKS.items()}
     if "tidemark_admin" not in lines.pop("control"):
         not_staged("the control's GRANT is not in the log")
-    verdict(any("tidemark_admin" not in line for line in lines.values()), f"ann was made an administrator, and the log has {lines}")
+    verdict(
+        any("tidemark_admin" not in line for line in lines.values()), f"ann was made an administrator, and the log has {lines}"
+    )

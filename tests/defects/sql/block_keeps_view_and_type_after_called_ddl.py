@@ -37,4 +37,7 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
     if (control := [seen_after(ddl, value) for value, ddl in CHANGES.items()]) != ["20", "{open,shut}", "23514", "1"]:
         not_staged(f"the control gave {control}")
     seen = [seen_after(f"CALL run($ddl${ddl}$ddl$)", value) for value, ddl in CHANGES.items()]
-    verdict(any(it not in (right, "0A000") for it, right in zip(seen, control)), f"the blocks saw {seen}, and should see {control}")
+    verdict(
+        any(it not in (right, "0A000") for it, right in zip(seen, control, strict=True)),
+        f"the blocks saw {seen}, and should see {control}",
+    )

@@ -249,10 +249,15 @@ impl Pass {
             not_compared.contains(&context.placement().node_name(*it)) || not_compared.contains(context.name(it.site))
         };
         let ended = self.walks[..running].iter().filter(|walk| walk.has_ended());
-        let silent = Vec::from_iter(ended.flat_map(Walk::silent).filter(is_given_up));
-        if self.request.is_some() && !silent.is_empty() {
-            // Or else each batch of walks would wait in turn for a node that is down.
-            self.walks[running..].iter_mut().for_each(|walk| walk.expect_silence(&silent));
+        let silent = Vec::from_iter(ended.flat_map(Walk::silent).filter(|_| self.request.is_some()));
+        // Or else each batch of walks would wait in turn for a node that is down. Any other node of a writer can answer for one.
+        for it in silent {
+            let has_stand_in = it.site != node.id.site && context.placement().nodes(it.site).count() > 1;
+            for walk in &mut self.walks[running..] {
+                if is_given_up(&it) || has_stand_in && walk.silent().all(|other| other.site != it.site) {
+                    walk.expect_silence(it);
+                }
+            }
         }
         self.walks.retain(|walk| !walk.has_ended());
     }

@@ -166,8 +166,8 @@ impl Walk {
         self.unresponsive.iter().copied()
     }
 
-    pub fn expect_silence(&mut self, nodes: &[NodeId]) {
-        self.unresponsive.extend(nodes);
+    pub fn expect_silence(&mut self, node: NodeId) {
+        self.unresponsive.insert(node);
     }
 
     pub fn is_asking(&self) -> bool {

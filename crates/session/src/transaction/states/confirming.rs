@@ -83,7 +83,9 @@ impl Confirming {
         let is_of_own_rows = reads.iter().next().is_none() && !self.1.may_read_more;
         let is_only_question = (is_of_own_rows && self.1.freshness.wants_present()).then_some(());
         let reliance = Some(Box::new(Reliance { reads, locker, may_read_more, is_only_question }));
-        let (is_under_way, freshness) = (self.0.transaction.has_answered(), self.1.freshness);
+        // Any position that the leader gives is after its site's acknowledged writes, so that need not wait for a clock.
+        let freshness = if is_only_question.is_some() { Freshness::default() } else { self.1.freshness };
+        let is_under_way = self.0.transaction.has_answered();
         let confirmed = self.0.transaction.confirmed_by_window();
         Request { is_under_way, reliance, freshness, confirmed, ..request_for(&Program::empty()) }
     }
