@@ -156,7 +156,10 @@ impl NetworkTime {
     pub fn hear_member(&mut self, now: Moment, time: Tick, lost: Option<(Duration, Tick)>) {
         let is_first = !self.is_shared;
         self.hear(now, time, Duration::ZERO);
-        self.eased = lost.filter(|_| is_first).unwrap_or(self.eased);
+        if let Some((lost, until)) = lost.filter(|_| is_first) {
+            // Its own wall clock may have made up for some of that.
+            self.eased = (lost.saturating_sub(self.at(now).since(time)), until);
+        }
     }
 
     /// Keeps up with a wall clock that gains on the monotonic one. Otherwise the next node to start would bring the

@@ -146,6 +146,8 @@ impl Simulation {
         let _span = tracing::info_span!("on", node = %self.name(node)).entered();
         if let Task::Input(Input::Message { from, message }) = &task
             && message.has_sure_time()
+            // A node on an old disk ignores a site that has been added since.
+            && self.process(node).node.plan().placement.has_site(from.site)
         {
             self.history.time_gaps.note_sure_time(node, *from);
         }

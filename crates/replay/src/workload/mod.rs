@@ -301,8 +301,9 @@ impl Workload<'_> {
     fn bind(&mut self, portal: &'static str, statement: Statement) -> Action {
         // A statement that has its values written into it is not worth keeping.
         // Nor is one whose parameters change their types: PostgreSQL would keep the first.
+        // It would keep the moment of a local time too.
         let is_prepared = self.dice.chance(0.7)
-            && !["ddl", "retyped-column"].contains(&statement.kind)
+            && !["ddl", "retyped-column", "time-zone"].contains(&statement.kind)
             && !statement.text.starts_with("SET");
         let wants_binary = self.dice.chance(0.3) && statement.remember_as.is_none();
         Action::Bind { portal, statement, is_prepared, wants_binary }
