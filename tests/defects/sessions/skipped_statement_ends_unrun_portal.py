@@ -2,7 +2,7 @@
 although the error should have those skipped.
 
 Class: promise
-Promise: S5 and S10, docs/drivers.md: pipelines work as in PostgreSQL, which ignores all messages from an error up to the Sync.
+Promise: docs/drivers.md: pipelines work as in PostgreSQL, which ignores all messages from an error up to the Sync.
 Cause: `Portals::start` and `Portals::start_before_write` (crates/session/src/portals.rs) use the portal up at once, while the
 statement before has yet to run. Only a Close and a ROLLBACK TO have the earlier calls run first.
 Right outcome: after ROLLBACK TO, the portal gives its first row, as in PostgreSQL, and as in the control with nothing behind the error.
