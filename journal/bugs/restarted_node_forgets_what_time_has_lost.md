@@ -10,6 +10,8 @@
 
 **What is left.** If all the nodes of a site restart, the count is gone, and a lag can be understated by up to 10 s until the fast port is heard again.
 
+**What failed.** The node first took over all that the site had lost, although its own wall clock had made up for a part. The simulator's seed 586 caught a lag that was 33 ms too large.
+
 **Cost.** None.
 
 **Test.** `tests/defects/bookings/restarted_node_forgets_what_time_has_lost.py`.
