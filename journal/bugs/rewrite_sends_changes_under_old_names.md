@@ -8,7 +8,7 @@
 
 **Fix.** That transaction's changes in the former storage take the names of the table and of the columns from the storage that follows.
 
-**Left.** Rows written before the rewrite in its own transaction still go out in their old types and columns. A subscriber that has made the same change stops if it cannot read them so. That is by reading, and not staged.
+**Left.** Rows written before the rewrite in its own transaction still go out in their old types. A subscriber that has made the same change stops if it cannot read them so. That is by reading, and not staged.
 
 **Cost.** None.
 

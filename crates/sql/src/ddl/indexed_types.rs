@@ -3,6 +3,8 @@
 //! An entry is computed again in order to be deleted, so it would stay for good. [`Watch`](super::texts::Watch) follows what an
 //! index's own texts spell out. This sees to the bodies of its functions, and to the one test that counts a row's fields.
 
+use std::sync::Arc;
+
 use tidemark_value::{Modifier, Value};
 
 use super::texts::Holder;
@@ -59,15 +61,29 @@ pub fn require_row_unaffected(table: &Table, adds_column: bool, catalog: &mut Ca
 
 /// A function can declare a variable by any table's row or column. `column` is the one that changes, or none for a new one.
 pub fn require_declarations_unaffected(changed: &Table, column: Option<&str>, catalog: &mut Catalog) -> Result {
-    let may_see = |it: &Function| it.is_immutable && names_definition(&it.body, own_name(&changed.name), column);
+    require_undeclared(changed, &|named| column == Some(named), &[], catalog)
+}
+
+/// The same for a table that loses its name, which another may then take. The indexes of the `dropped` tables do not count.
+pub fn require_name_undeclared(table: &Table, dropped: &[Arc<Table>], catalog: &mut Catalog) -> Result {
+    require_undeclared(table, &|_| true, dropped, catalog)
+}
+
+fn require_undeclared(
+    changed: &Table,
+    is_changed: &dyn Fn(&str) -> bool,
+    dropped: &[Arc<Table>],
+    catalog: &mut Catalog,
+) -> Result {
+    let may_see = |it: &Function| it.is_immutable && names_definition(&it.body, own_name(&changed.name), is_changed);
     if !catalog.all_functions()?.iter().any(may_see) {
         return Ok(());
     }
-    for table in catalog.tables()? {
+    for table in catalog.tables()?.into_iter().filter(|table| dropped.iter().all(|it| it.id != table.id)) {
         for index in table.indexes.iter().filter(|index| index.is_in_force() && index.has_texts()) {
             for function in functions_of(&table, index, catalog)? {
                 if may_see(&function) && reads_entry(&function, &table_key(&changed.name), catalog)? {
-                    return Err(refusal(&table, index, "a change to a table's columns"));
+                    return Err(refusal(&table, index, "a change to a table"));
                 }
             }
         }
@@ -75,11 +91,11 @@ pub fn require_declarations_unaffected(changed: &Table, column: Option<&str>, ca
     Ok(())
 }
 
-/// Whether a body has the name of `table` before that of `column`, or before no column at all.
-fn names_definition(body: &str, table: &str, column: Option<&str>) -> bool {
+/// Whether a body has the name of `table` before that of a column that `is_changed`, or before no column at all.
+fn names_definition(body: &str, table: &str, is_changed: &dyn Fn(&str) -> bool) -> bool {
     let Ok(words) = words(body) else { return true };
     (0..words.len()).filter(|&at| words[at].1.is(table)).any(|at| match &words[at + 1..] {
-        [(_, Word::Dot), (_, Word::Name(named)), ..] => column == Some(named),
+        [(_, Word::Dot), (_, Word::Name(named)), ..] => is_changed(named),
         _ => true,
     })
 }
@@ -107,6 +123,19 @@ fn needs_every_field(table: &Table, index: &Index, stored: &StoredType, catalog:
 fn has_part(table: &Table, index: &Index, is_meant: &impl Fn(&Expr) -> bool, catalog: &mut Catalog) -> Result<bool> {
     let formulas = formulas_of(table, index, catalog.access)?;
     Ok(formulas.expressions.iter().chain(&formulas.predicate).any(|expr| expr.has_part(is_meant)))
+}
+
+/// Whether a function that the index calls, or any that such a function may call, uses the type.
+pub fn calls_reach(table: &Table, index: &Index, stored: &StoredType, catalog: &mut Catalog) -> Result<bool> {
+    let own = functions_of(table, index, catalog)?;
+    let is_named = |it: &Function| it.is_immutable || own.iter().any(|own| own.body.contains(own_name(&it.name)));
+    let others = Vec::from_iter(catalog.all_functions()?.into_iter().filter(is_named));
+    for function in own.iter().chain(&others) {
+        if uses(function, stored, catalog)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn functions_of(table: &Table, index: &Index, catalog: &mut Catalog) -> Result<Vec<Function>> {

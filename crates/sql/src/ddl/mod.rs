@@ -300,6 +300,7 @@ fn drop_relations(
             dependents::settle(&table, None, &texts::Watch(vec![]), cascade, catalog, statement.notices)?;
         }
     }
+    removal.tables.iter().try_for_each(|it| indexed_types::require_name_undeclared(it, &removal.tables, catalog))?;
     removal.carry_out(cascade, catalog, statement.notices)?;
     Ok(kind.drop_tag())
 }

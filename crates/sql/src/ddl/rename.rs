@@ -29,6 +29,7 @@ pub fn relation(old: &str, new: &str, catalog: &mut Catalog) -> Result {
     let (mut watch, mut companions) = (Watch::of_names(&[old, new], catalog)?, vec![]);
     if let Some(renamed) = catalog.table(old)? {
         super::indexed_types::require_row_unaffected(&renamed, false, catalog)?;
+        super::indexed_types::require_name_undeclared(&renamed, &[], catalog)?;
         companions = table(old, new, catalog)?;
     }
     if let Some(view) = catalog.view(old)? {

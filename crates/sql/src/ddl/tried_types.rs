@@ -48,8 +48,7 @@ fn is_affected(
     let mut read = columns.iter().filter_map(|&at| table.columns.get(at));
     let reads_it = read.any(|column| uses_type((column.of, column.modifier), stored.oid()));
     Ok(match change {
-        // What a function's body reaches is not known here.
-        _ if calls => true,
+        _ if calls => names_it || reads_it || super::indexed_types::calls_reach(table, trial, stored, catalog)?,
         Some(TypeChange::AddLabel { .. }) => {
             (names_it || reads_it) && trial.rule.as_ref().is_some_and(|rule| lists_labels(&rule.predicate))
         }

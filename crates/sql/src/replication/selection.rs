@@ -70,13 +70,18 @@ impl Followed {
         self.beginning = Some((at, former.ending));
     }
 
-    /// The transaction that ended it may have renamed the table or a column afterwards, and a consumer is sent what that left.
+    /// The transaction that ended it may have renamed the table, or renamed or dropped a column afterwards, and a consumer is sent what that left.
     fn take_names_of(&mut self, successor: &Table) {
         let Some((_, last)) = self.definitions.last_mut() else { return };
         let last = Arc::make_mut(last);
         last.name.clone_from(&successor.name);
-        for (column, later) in last.columns.iter_mut().zip(&successor.columns).filter(|(_, it)| !it.is_hidden) {
-            column.name.clone_from(&later.name);
+        let key = last.primary_key().map_or(Vec::new(), |(_, columns)| columns.to_vec());
+        for (at, (column, later)) in last.columns.iter_mut().zip(&successor.columns).enumerate() {
+            if later.is_hidden {
+                column.is_hidden |= !key.contains(&at);
+            } else {
+                column.name.clone_from(&later.name);
+            }
         }
     }
 }
