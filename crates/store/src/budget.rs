@@ -1,12 +1,19 @@
 //! Divides one memory budget. Nothing is taken until it is needed, so an idle node is small.
 
 use rocksdb::Cache;
+use rustix::process::{Resource, getrlimit};
 
 pub const MEMORY_BYTES_DEFAULT: usize = 512 << 20;
 
-/// How many files a store with this much memory may keep open.
+/// How many files a store with this much memory may keep open. Each takes a few kilobytes.
+///
+/// Reads of random keys, as of request ids, go to every file. One that must open its file first takes ten times as long.
 pub fn open_files_max(memory_bytes: usize) -> usize {
-    (memory_bytes >> 20).clamp(64, 8192)
+    const FILES_A_MIB: usize = 8;
+    // The process's other descriptors are for its clients.
+    let share = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |all| all as usize / 8);
+    let mib = memory_bytes >> 20;
+    (FILES_A_MIB * mib).min(share).max(mib.clamp(64, 8192))
 }
 
 #[derive(Clone)]

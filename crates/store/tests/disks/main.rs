@@ -4,6 +4,7 @@ mod crash;
 mod damage;
 mod folder;
 mod log;
+mod open_files;
 mod scrub;
 mod snapshot;
 mod store;
