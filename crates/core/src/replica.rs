@@ -152,6 +152,10 @@ impl Replica {
             self.large_updates.retain(|update| update.strong_count() > 0);
             let in_use = self.large_updates.iter().filter_map(Weak::upgrade).map(|update| update.position);
             retention.settled = in_use.fold(retention.settled, Position::min);
+            // While the store stands still, so does the view that readers have.
+            if self.unstored.iter().any(|it| !Arc::ptr_eq(&it.view.retention, &self.view.retention)) {
+                retention.keep_reads_of(&self.retention);
+            }
             self.retention = Arc::new(retention.clone());
             self.view.readers.retain(retention);
             let oldest_read = retention.oldest_read();

@@ -67,6 +67,12 @@ impl Retention {
         }
     }
 
+    /// Also keeps all that a read under an `earlier` retention needs.
+    pub(crate) fn keep_reads_of(&mut self, earlier: &Self) {
+        self.horizon = self.horizon.min(earlier.horizon);
+        earlier.pins.iter().for_each(|&pin| self.pin(pin));
+    }
+
     /// The newest position at or before `limit` at which a read may run.
     pub fn readable_at_or_before(&self, limit: Position) -> Option<Position> {
         if limit >= self.horizon {

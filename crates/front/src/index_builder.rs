@@ -14,7 +14,7 @@ use tidemark_base::{Moment, encoding};
 use tidemark_core::{Outcome, Refusal};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_session::{errors, validation_step};
-use tidemark_sql::{ALL_ROWS, Validation, ValidationStep, unbuilt_indexes};
+use tidemark_sql::{ALL_ROWS, UnbuiltPart, Validation, ValidationStep, unbuilt_indexes};
 use tidemark_value::{SqlError, Timestamp, Type, Value, sqlstate};
 use tokio::time::sleep;
 
@@ -30,6 +30,8 @@ const PAGES_MAX: f64 = 32.0;
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
 /// A failover or a pause at a site that a step needs is over sooner.
 const REFUSED_FOR_MAX: Duration = Duration::from_secs(10);
+/// After so long with one part it looks for validations, which take turns with each other and with one index.
+const TURN: Duration = Duration::from_millis(500);
 const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3, $4)";
 
 /// Never returns. `new_index` tells it that one of this node's clients has just made an index.
@@ -37,23 +39,29 @@ pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<tokio::sync
     let (mut load, mut refused_since) = (Load::default(), BTreeMap::new());
     // The parts of which a step has run out of time, as one may with a costly rule. They go on a page at a time.
     let (mut slow, mut lookout) = (BTreeSet::new(), Lookout::default());
+    // The rows built so far, of the parts whose turn has ended before they did.
+    let mut interrupted = BTreeMap::new();
     loop {
-        tokio::select! {
-            () = next_look(LOOK_INTERVAL) => {}
-            () = new_index.notified() => {}
+        if interrupted.is_empty() {
+            tokio::select! {
+                () = next_look(LOOK_INTERVAL) => {}
+                () = new_index.notified() => {}
+            }
         }
         load.measure(&*backend);
         let parts = lookout.list(backend.view().as_deref(), || backend.list(unbuilt_indexes));
         refused_since.retain(|part, _| parts.contains(part));
         slow.retain(|part| parts.contains(part));
+        let mut resumed = std::mem::take(&mut interrupted);
         for part in parts {
-            let ((index, owner), mut rows_built, mut has_asked) = (&part, 0, false);
+            let (UnbuiltPart { index, owner, is_validation }, began) = (&part, backend.now());
+            // Its first count is a guess, and the statement that made the index may have built a page.
+            let (mut rows_built, mut has_asked) = resumed.remove(&part).map_or((0, false), |rows| (rows, true));
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
             let obstacle = loop {
                 let pages = if slow.contains(&part) { 1 } else { load.pages().into() };
                 match step(&*backend, index, owner, rows_built, pages).await {
                     Ok(Some((rows, advanced))) => {
-                        // Its first count is a guess, and the statement that made the index may have built a page.
                         let has_rival = !advanced && std::mem::replace(&mut has_asked, true);
                         rows_built = rows;
                         refused_since.remove(&part);
@@ -62,7 +70,15 @@ pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<tokio::sync
                     }
                     ended => break ended.err(),
                 }
+                if backend.now().since(began) >= TURN {
+                    interrupted.insert(part.clone(), rows_built);
+                    break None;
+                }
             };
+            // Indexes are built one after another, so that all the site's nodes together go at the pace of one.
+            if !is_validation && interrupted.contains_key(&part) {
+                break;
+            }
             let Some(obstacle) = obstacle else { continue };
             if obstacle.code == sqlstate::QUERY_CANCELED && slow.insert(part.clone()) {
                 continue;

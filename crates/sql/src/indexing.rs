@@ -60,9 +60,17 @@ pub enum Stage {
     Failed,
 }
 
-/// The name of each index and owner that this site should go on building. A group's part falls to its first member,
+/// One owner's part of an index, by their names.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UnbuiltPart {
+    pub index: String,
+    pub owner: String,
+    pub is_validation: bool,
+}
+
+/// The parts that this site should go on building. A group's part falls to its first member,
 /// without which no member can write anyway. Validations come first, as a statement is waiting for them.
-pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>> {
+pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<UnbuiltPart>> {
     let (placement, site) = (access.placement(), access.site());
     let built_here: Vec<_> =
         placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
@@ -76,8 +84,9 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>>
             }
             let progress = progress(index, owner, access)?;
             if progress.stage == Stage::Building || lacks_verdict(index, owner, &progress, access)? {
-                let at = if index.is_validating() { 0 } else { unbuilt.len() };
-                unbuilt.insert(at, (index.name.clone(), access.placement().owner_name(owner).to_owned()));
+                let (owner, is_validation) = (access.placement().owner_name(owner).to_owned(), index.is_validating());
+                let at = if is_validation { 0 } else { unbuilt.len() };
+                unbuilt.insert(at, UnbuiltPart { index: index.name.clone(), owner, is_validation });
             }
         }
     }

@@ -11,7 +11,7 @@ use tidemark_base::{Access, NodeId, Position, Workload, encoding};
 use tidemark_core::{Attempt, Budget, Input, Outcome, ReadRequest, Refusal, Ticket};
 use tidemark_executor::{self as executor, Call, Program, Report, Statement};
 use tidemark_session::{request_for, validation_step};
-use tidemark_sql::{ALL_ROWS, Error, Validation, ValidationStep, garbage, unbuilt_indexes};
+use tidemark_sql::{ALL_ROWS, Error, UnbuiltPart, Validation, ValidationStep, garbage, unbuilt_indexes};
 use tidemark_value::{Type, Value};
 
 use crate::check::Violation;
@@ -41,14 +41,14 @@ pub struct Background {
     /// Those for which no step is under way, each with the time of its last renewal.
     leases: Vec<(Lease, Duration)>,
     /// By index and owner: the count of rows to go on from.
-    rows_built: BTreeMap<(String, String), i64>,
+    rows_built: BTreeMap<UnbuiltPart, i64>,
     /// The validations that it has seen, and since when their leases have stood.
     seen: Vec<(Validation, Duration)>,
     chores: BTreeMap<Ticket, Chore>,
 }
 
 enum Chore {
-    Build((String, String)),
+    Build(UnbuiltPart),
     Lease(Lease, ValidationStep),
     Tidy,
 }
@@ -195,7 +195,7 @@ impl Simulation {
     }
 }
 
-fn build_step((index, owner): &(String, String), rows_built: i64) -> Program {
+fn build_step(UnbuiltPart { index, owner, .. }: &UnbuiltPart, rows_built: i64) -> Program {
     let parameters = vec![Type::Text, Type::Text, Type::Int8, Type::Int8];
     let statement = Statement { text: STEP.to_owned(), parameters, results: None, declared: None };
     let values = vec![Value::text(index), Value::text(owner), rows_built.into(), 1_i64.into()];

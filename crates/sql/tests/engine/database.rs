@@ -2,7 +2,9 @@
 
 use tidemark_base::{ClusterView, Scope, Stop};
 use tidemark_sql::setting::SCOPE;
-use tidemark_sql::{Answer, Caller, Draws, Engine, Error, Guesses, Validation, ValidationStep, split, unbuilt_indexes};
+use tidemark_sql::{
+    Answer, Caller, Draws, Engine, Error, Guesses, UnbuiltPart, Validation, ValidationStep, split, unbuilt_indexes,
+};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use crate::memory::{HOME, Memory};
@@ -85,7 +87,7 @@ impl Database {
         let home = self.memory.site;
         for site in self.memory.placement().sites() {
             self.memory.site = site;
-            for (index, owner) in unbuilt_indexes(&mut self.memory).unwrap() {
+            for UnbuiltPart { index, owner, .. } in unbuilt_indexes(&mut self.memory).unwrap() {
                 let step = |rows: &str| {
                     format!("SELECT rows_built FROM tidemark.build_index('{index}', '{owner}', {rows}, 1)")
                 };

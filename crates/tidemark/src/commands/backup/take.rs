@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use tidemark_base::Position;
 use tidemark_harness::{Failure, Target, Topology};
+use tokio::sync::Barrier;
 use tokio::task::JoinSet;
 
 use super::manifest::{Manifest, State, Table};
@@ -27,6 +28,7 @@ use crate::output::{note, say};
 
 const ATTEMPTS: usize = 6;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const IDLE_MAX: Duration = Duration::from_secs(1);
 const PAGE_ROWS_MAX: usize = 4096;
 /// What a page that is too large is refused with.
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
@@ -201,7 +203,13 @@ async fn copy_all(
         let read = owners.read_at.get(*site).cloned().unwrap_or_default();
         Share { owners: read, copies: owners.copies.at(site), request_ids: owners.request_ids_at(site, state, &groups) }
     });
-    let copy = |(reader, share)| copy_site(reader, share, out.to_owned(), copied.clone(), page_rows_max);
+    // Only a block that is asked again at the end has to outlast the others' copies.
+    let all_copied = (!without.is_empty()).then(|| Arc::new(Barrier::new(sites.len())));
+    let copy = |(reader, share)| {
+        let (copy, all_copied) =
+            (copy_site(reader, share, out.to_owned(), copied.clone(), page_rows_max), all_copied.clone());
+        async move { keep_open(copy.await?, all_copied).await }
+    };
     let readers = at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
     if !without.is_empty() {
         let later = at_each(sites, readers, async |mut reader| Ok(State(reader.rows(STATE_QUERY).await?))).await?;
@@ -214,6 +222,17 @@ async fn copy_all(
     let mut copied = copied.into_inner().expect("nothing panics under this lock");
     copied.manifest.untorn = &owners.untorn(&states, without, &copied.manifest.owners) - &unaccepted;
     Ok((copied, owners))
+}
+
+/// A node ends a block that sits idle.
+async fn keep_open(mut reader: Reader, until: Option<Arc<Barrier>>) -> anyhow::Result<Reader> {
+    if let Some(barrier) = until {
+        let mut passed = std::pin::pin!(barrier.wait());
+        while tokio::time::timeout(IDLE_MAX, &mut passed).await.is_err() {
+            reader.rows("SELECT 1").await?;
+        }
+    }
+    Ok(reader)
 }
 
 /// The sites' pages are mixed in each table's file, which lets a restore keep all sites busy.
