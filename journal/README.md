@@ -43,6 +43,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Answers that no COMMIT replays](answers-without-a-replay.md)
 - [One request id, two owners](one-id-two-owners.md)
 - [A model of request ids](a-model-of-request-ids.md)
+- [Receipts in bales](receipts-in-bales.md)
 
 **A node**
 

@@ -166,9 +166,9 @@ pub trait Access: ClusterView {
         Vec::new()
     }
 
-    /// The next few keys, `after` this one, of the request ids that have left a sign in the rows which this site writes. There are
-    /// none unless the key's own site is retired or [away](Self::read_without). Otherwise there are none only at the end.
-    fn traceable_requests(&mut self, _after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+    /// The next few request ids that have left a sign in the rows which this site writes, `after` a place that is given as a key of
+    /// their site's ids. There are none unless that site is retired or [away](Self::read_without). Otherwise there are none only at the end.
+    fn traceable_requests(&mut self, _after: &[u8]) -> Result<Vec<TracedRequest>, Stop> {
         Ok(Vec::new())
     }
 
@@ -453,13 +453,22 @@ pub struct Row {
 }
 
 /// The row of a used request id.
-pub struct RequestRecord {
+pub struct RequestRecord<'a> {
     pub key: Bytes,
     pub value: Bytes,
     /// How much of the value tells which request it is. The rest is the answers.
     pub header_bytes: usize,
-    /// A few digests that tell it from other requests, for a receipt that has no room for the header.
-    pub outline: Bytes,
+    /// The header with short digests, for a receipt. From format 13.
+    pub brief_header: Option<Bytes>,
+    /// Works out a few digests that tell it from other requests, for a receipt that has no room for the header.
+    pub outline: Box<dyn Fn() -> Vec<u8> + 'a>,
+}
+
+/// See [`Access::traceable_requests`]. An id may come more than once.
+pub struct TracedRequest {
+    /// Where to go on after it, at the same node. Those with one place come together.
+    pub place: Bytes,
+    pub key: Bytes,
 }
 
 /// See [`Access::trace_request`].

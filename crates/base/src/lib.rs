@@ -36,7 +36,7 @@ mod waited_read;
 
 pub use access::{
     Access, CatalogUses, Change, Changes, Direction, Executor, Fate, FixedPosition, FunctionUses, Operation, Page,
-    RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
+    RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, TracedRequest, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use attempts::Attempts;

@@ -105,7 +105,7 @@ mod tests {
         let placement = Placement::new(PlacementSpec { sites, ..Default::default() });
         let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         let logged = crate::LogEntry { id: EntryId { term: Term(2), index: LogIndex(4) }, data: encode(&entry()) };
-        state.apply(&placement, &logged, entry(), &mut Batch::default());
+        state.apply(&placement, &logged, entry(), |_| true, &mut Batch::default());
         let pinned = "028a820204928319012c0001f6838319012b19012b19012ba0808383000000a08007a101981a0803838318c818c818c8\
                       a080828300000083000000f683000000f6f683000000f480f6f6f6f688f6f6f6f6f6f6f6f600f4f6f6f6f6f6f6f68400\
                       0080a0f6a00087a0a000f6f6f60086000080f6a0a0f6f6f6f680f483f600f4850100a10184010000f481840118288300\

@@ -136,6 +136,12 @@ impl Context {
         .with_appointments(&self.appointments)
     }
 
+    /// The plan to which an unfinished change leads.
+    pub fn coming_plan(&self) -> Option<Arc<Plan>> {
+        let cached = self.stage_plans.lock().expect("a panic ends the process");
+        cached.as_ref().filter(|_| self.stage() != Stage::Settled).map(|it| it.new.clone())
+    }
+
     pub fn with_appointments(self: Arc<Self>, appointments: &[Appointment]) -> Arc<Self> {
         if appointments.is_empty() {
             return self;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidemark_base::{Direction, Pack, PackedRow, Position, Span};
 use tidemark_wire::stream::Version;
 
-use crate::{DiskError, LogIndex, Retention};
+use crate::{DiskError, LogIndex, Retention, Stack};
 
 /// What a failed checksum has shown to be damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,8 +77,14 @@ pub trait Store: Send + Sync {
     fn scan(&self, span: &Span, at: Position, direction: Direction, visit: Visit<Version>) -> Result<(), DiskError>;
 
     /// Visits every version in `span` that is still kept: keys rising, and each key's newest first. Unlike elsewhere,
-    /// this span may cross fragments.
+    /// this span may cross fragments. Only this read is sure to find every [bale](crate::Stack).
     fn versions(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError>;
+
+    /// Whether any receipt of `stack` may still be in a bale. It reads no disk.
+    fn has_bales(&self, stack: Stack) -> bool;
+
+    /// Asks for those to be made rows. That may take long, and have to be asked for again.
+    fn unbale(&self, stack: Stack);
 
     /// As [`Store::get`], for a key that is not likely to be read again soon.
     fn get_once(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
@@ -139,6 +145,8 @@ pub struct Batch {
     /// The last log entry whose effects are in this batch.
     pub applied: LogIndex,
     pub versions: Vec<(Bytes, Version)>,
+    /// More `versions`, which the store may keep in [bales](crate::OpenBales).
+    pub receipts: Vec<(Bytes, Version)>,
     /// Spans, which may cross fragments, whose every version goes.
     pub dropped: Vec<Span>,
     pub records: Vec<RecordWrite>,

@@ -6,6 +6,8 @@
 
 pub mod archive;
 mod background;
+mod bale;
+mod baling;
 mod codec;
 mod compare;
 mod context;
@@ -39,6 +41,7 @@ mod tuning;
 mod waits;
 
 pub use background::{BackgroundJob, BackgroundResult};
+pub use bale::{OpenBales, Stack, unpack_bale};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
 pub use disk::{Batch, Damage, LongValue, Part, RecordWrite, Remedy, Store, Visit, WriteKind, read_pack};
 pub use driver::{Apply, Input, Load, Message, Output, Patience, Replacement, Setup};

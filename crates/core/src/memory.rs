@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tidemark_base::{Direction, Position, Span};
 
 use crate::{
-    Batch, DiskError, Log, LogEntry, LogIndex, LogState, LogWrite, RecordWrite, Retention, Store, Version, Visit,
+    Batch, DiskError, Log, LogEntry, LogIndex, LogState, LogWrite, OpenBales, RecordWrite, Retention, Stack, Store,
+    Version, Visit, unpack_bale,
 };
 
 #[derive(Default)]
@@ -19,6 +20,16 @@ struct Contents {
     /// Each key's versions, oldest first.
     rows: BTreeMap<Bytes, Vec<Version>>,
     records: BTreeMap<Bytes, Bytes>,
+}
+
+impl Contents {
+    fn insert(&mut self, (key, version): (Bytes, Version)) {
+        let versions = self.rows.entry(key).or_default();
+        match versions.binary_search_by_key(&version.position, |other| other.position) {
+            Ok(place) => versions[place] = version,
+            Err(place) => versions.insert(place, version),
+        }
+    }
 }
 
 impl Clone for MemoryStore {
@@ -32,13 +43,9 @@ impl MemoryStore {
     pub fn write(&self, batch: &Batch) {
         assert!(batch.long_values.is_empty(), "they have been joined");
         let mut contents = write(&self.0);
-        for (key, version) in &batch.versions {
-            let versions = contents.rows.entry(key.clone()).or_default();
-            match versions.binary_search_by_key(&version.position, |other| other.position) {
-                Ok(place) => versions[place] = version.clone(),
-                Err(place) => versions.insert(place, version.clone()),
-            }
-        }
+        let mut open = OpenBales::default();
+        let full = Vec::from_iter(batch.receipts.iter().filter_map(|receipt| open.add(receipt, drop)));
+        batch.versions.iter().cloned().chain(full).chain(open.close()).for_each(|row| contents.insert(row));
         for span in &batch.dropped {
             contents.rows.retain(|key, _| !span.contains(key));
         }
@@ -91,6 +98,25 @@ impl Store for MemoryStore {
         let _ = range(&contents.rows, &span.start, &span.end, Direction::Forward)
             .try_for_each(|(key, all)| all.iter().rev().try_for_each(|one| visit(key, one.clone())));
         Ok(())
+    }
+
+    fn has_bales(&self, stack: Stack) -> bool {
+        let Span { start, end } = stack.bales();
+        range(&read(&self.0).rows, &start, &end, Direction::Forward).next().is_some()
+    }
+
+    /// It leaves the first half of them, as if it needed time.
+    fn unbale(&self, stack: Stack) {
+        let (Span { start, end }, mut contents) = (stack.bales(), write(&self.0));
+        let keys = Vec::from_iter(range(&contents.rows, &start, &end, Direction::Forward).map(|(key, _)| key.clone()));
+        for key in &keys[keys.len() / 2..] {
+            for bale in contents.rows.remove(key).unwrap_or_default() {
+                unpack_bale(stack, &bale)
+                    .expect("memory is not damaged")
+                    .into_iter()
+                    .for_each(|row| contents.insert(row));
+            }
+        }
     }
 
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {

@@ -15,6 +15,10 @@ use crate::context::Context;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mistake {
+    /// A site takes no stack of receipts for one that it will look up.
+    ForeseeNoLookUp,
+    /// A reseed or a fill leaves out the receipts that are in bales.
+    ScanSkipsBales,
     /// A holder reads keys that it has promised not to.
     IgnoreFence,
     /// A host takes a late copy of a forwarded request for a new one.

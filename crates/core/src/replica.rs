@@ -9,6 +9,7 @@ use tidemark_wire::conduct::Conduct;
 use tidemark_wire::event::Event;
 use tidemark_wire::stream::Record;
 
+use crate::baling::Baling;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
@@ -20,6 +21,10 @@ pub(crate) struct Replica {
     pub state: SiteState,
     /// As of the same entry as `state`.
     pub context: Arc<Context>,
+    /// Goes by `context`.
+    baling: Baling,
+    /// Whether some receipts that the site may look up are still in bales, as of `view`.
+    pub is_unbaling: bool,
     /// The newest view whose batch is known to be in the store, and its index.
     pub view: Arc<View>,
     pub stored: LogIndex,
@@ -70,6 +75,8 @@ impl Replica {
             large_updates: state.installs.updates().map(Arc::downgrade).collect(),
             state,
             context,
+            baling: Baling::default(),
+            is_unbaling: true,
             view: Arc::new(view),
             stored,
             published: Position::MIN,
@@ -87,7 +94,7 @@ impl Replica {
         match &events[..] {
             [Event::Adopt(adoption)] => return self.adopt(id, adoption, batch),
             [Event::BeginWith(spec), ..] if **spec != *self.context.placement().spec() => {
-                self.context = self.context.beginning_with(Some(spec));
+                self.go_by(self.context.beginning_with(Some(spec)));
             }
             _ => {}
         }
@@ -95,9 +102,10 @@ impl Replica {
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
         let has_settings = events.iter().any(|event| matches!(event, Event::Conduct(_) | Event::Appoint(_)));
-        let record = self.state.apply(self.context.placement(), entry, events, batch);
+        let is_sought = |stack| self.baling.is_sought(&self.context, stack);
+        let record = self.state.apply(self.context.placement(), entry, events, is_sought, batch);
         if has_settings {
-            self.context = self.state.placing.with_logged_settings(self.context.clone());
+            self.go_by(self.state.placing.with_logged_settings(self.context.clone()));
         }
         if !cleared.is_empty() {
             self.view.readers.note_purged(cleared, |_| true);
@@ -121,8 +129,12 @@ impl Replica {
         // A node that gets a snapshot of this store serves while it replays the log from the saved state. That state must not be
         // from before the step, or it would count on copies whose rows the step has removed.
         self.save_if_past(id.index, batch);
-        self.context = next;
+        self.go_by(next);
         record
+    }
+
+    fn go_by(&mut self, context: Arc<Context>) {
+        (self.context, self.baling) = (context, Baling::default());
     }
 
     /// Saves the state in `batch`, if it has reached `entry` and was last saved before it. Usually that waits for the
@@ -185,7 +197,12 @@ impl Replica {
         assert_eq!(oldest.applied, index, "batches are written in order");
         assert!(self.stored <= index && self.saved <= oldest.saved, "a store never goes back");
         assert!(oldest.saved <= index, "a restart replays every entry whose rows the store may lack");
+        let (old, new) = (&self.view, &oldest.view);
+        let is_time_to_look = !Arc::ptr_eq(&old.context, &new.context) || !Arc::ptr_eq(&old.retention, &new.retention);
         (self.stored, self.saved, self.view) = (oldest.applied, oldest.saved, oldest.view);
+        if self.is_unbaling || is_time_to_look {
+            self.is_unbaling = self.baling.unbale_sought(&self.context, &self.view);
+        }
         self.published = self.view.position();
     }
 

@@ -369,7 +369,7 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.peek_page(span, direction, limit))
     }
 
-    fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+    fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<tidemark_base::TracedRequest>, Stop> {
         in_storage(|| self.inner.traceable_requests(after))
     }
 

@@ -12,6 +12,7 @@
 //! The schema may have changed by the time of a repeat, which may then have other values, or not compile at all. So the row also
 //! has fingerprints that depend less on types, and the [`Signature`]s by which a session can read a repeat as it read the first.
 
+mod brief;
 mod early_answers;
 mod plain;
 mod settings;
@@ -177,8 +178,7 @@ struct Signature {
 }
 
 /// Identifies the statements and parameters of a transaction, and the settings that decide what they mean.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(transparent)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Fingerprint(Vec<Digest>);
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -449,6 +449,9 @@ impl RequestId {
         let Ok((first, answers)) = encoding::decode_first::<Header>(&row.record) else {
             return Report::failed(errors::internal("the record of this request id cannot be read"));
         };
+        if first.fingerprint.is_brief() && !self.fingerprint.0.is_empty() && !self.fingerprint.is_brief() {
+            return self.in_brief().compare(row, commits);
+        }
         let around_name = first.name_at.and_then(|place| answers.split_at_checked(place));
         let with_name = around_name.map(|(before, after)| [before, self.name.as_bytes(), after].concat());
         let answers = with_name.as_deref().unwrap_or(answers);
@@ -531,9 +534,23 @@ impl RequestId {
     }
 
     /// The row that uses the id up.
-    pub(crate) fn record(&self, identity: Option<&Identity>, answers: &[Answer], access: &dyn Access) -> RequestRecord {
+    pub(crate) fn record(
+        &self,
+        identity: Option<&Identity>,
+        answers: &[Answer],
+        access: &dyn Access,
+    ) -> RequestRecord<'_> {
         if let Some(unhinted) = self.without_hints().filter(|_| access.format() >= Format::THIRTEEN) {
-            return unhinted.record(identity, answers, access);
+            let RequestRecord { key, value, header_bytes, brief_header, outline } =
+                unhinted.record(identity, answers, access);
+            let outline = outline();
+            return RequestRecord {
+                key,
+                value,
+                header_bytes,
+                brief_header,
+                outline: Box::new(move || outline.clone()),
+            };
         }
         let key = self.keys(identity, access.placement().owner_of(access.site())).next().expect("an id has a key");
         let read = self.read.as_deref();
@@ -558,9 +575,14 @@ impl RequestId {
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let cut = name_at.map_or(0..0, |place| place..place + name.len());
-        let header = encode(&header);
-        let value = [&header, &answers[..cut.start], &answers[cut.end..]].concat().into();
-        RequestRecord { key, value, header_bytes: header.len(), outline: self.outline().flatten().flatten().collect() }
+        let whole = encode(&header);
+        RequestRecord {
+            key,
+            value: [&whole, &answers[..cut.start], &answers[cut.end..]].concat().into(),
+            header_bytes: whole.len(),
+            brief_header: (access.format() >= Format::THIRTEEN).then(|| encode(&header.into_brief())),
+            outline: Box::new(|| self.outline().flatten().flatten().collect()),
+        }
     }
 
     /// How much of its `record` counts towards a role's quota. A block did not ask for its short answers to be kept.

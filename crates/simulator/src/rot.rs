@@ -225,6 +225,14 @@ impl Store for RottingStore {
         self.scan_checked(visit, |visit| self.store.versions(span, visit))
     }
 
+    fn has_bales(&self, stack: tidemark_core::Stack) -> bool {
+        self.store.has_bales(stack)
+    }
+
+    fn unbale(&self, stack: tidemark_core::Stack) {
+        self.store.unbale(stack);
+    }
+
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.check(key).and_then(|()| self.store.record(key))
     }

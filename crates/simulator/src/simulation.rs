@@ -312,6 +312,10 @@ impl Simulation {
         visited.map(|()| count).expect("memory does not fail")
     }
 
+    pub fn store(&self, node: NodeId) -> &dyn Store {
+        &*self.machine(node).disk.store
+    }
+
     /// What a node's log has synced.
     pub fn log_state(&self, node: NodeId) -> LogState {
         self.machine(node).disk.log_state()

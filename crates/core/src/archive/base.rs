@@ -15,7 +15,7 @@ use tidemark_wire::stream::Item;
 use crate::codec::encode;
 use crate::read::Pin;
 use crate::site::{SiteState, limits};
-use crate::{DiskError, LogIndex, Version, View};
+use crate::{DiskError, LogIndex, Stack, Version, View};
 
 /// The entry after which a base needs the log.
 pub struct Opening {
@@ -103,7 +103,7 @@ impl Opening {
 
 impl BaseScan {
     /// Shows about `bytes_max` of the next rows, in key order, and says whether any are left. `newest` is the node's view now.
-    /// It shows none while the store has yet to get a large update.
+    /// It shows none while the store has yet to get a large update, or to unbale the next receipts.
     pub fn step(
         &mut self,
         newest: &View,
@@ -132,6 +132,10 @@ impl BaseScan {
                 self.next = Some(fragment.key(&(view.site().0 + 1).to_be_bytes()));
                 return ControlFlow::Break(());
             }
+            if let Some(stack) = Stack::of_bale(key) {
+                self.next = Some(stack.bales().start);
+                return ControlFlow::Break(());
+            }
             if version.position > *position || shown == key {
                 return ControlFlow::Continue(());
             }
@@ -150,6 +154,7 @@ impl BaseScan {
             }
             ControlFlow::Continue(())
         })?;
+        self.next.as_deref().and_then(Stack::of_bale).into_iter().for_each(|stack| view.store.unbale(stack));
         let is_intact = Arc::ptr_eq(&view.readers, &newest.readers) && view.readers.purges() == view.purges;
         match is_intact {
             true => Ok(self.next.is_some()),

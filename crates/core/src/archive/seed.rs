@@ -57,7 +57,13 @@ impl Seed {
         events.extend(raising.map(adopt).into_iter().chain([Event::Found(StreamId(stream_id), None)]));
         let mut state = SiteState::load(&MemoryStore::default(), placement, site).expect("an empty store is sound");
         let mut batch = Batch::default();
-        state.apply(placement, &crate::LogEntry { id: entry, data: crate::codec::encode(&events) }, events, &mut batch);
+        state.apply(
+            placement,
+            &crate::LogEntry { id: entry, data: crate::codec::encode(&events) },
+            events,
+            |_| true,
+            &mut batch,
+        );
         let log_id = Some(LogId(stream_id));
         let recovery = RecoveryState { log_id, committed: entry, held: entry, is_complete: true, ..Default::default() };
         let hard_state = Some(HardState { term: entry.term, vote: 0 });

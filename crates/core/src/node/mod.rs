@@ -525,7 +525,7 @@ impl Node {
             let view = self.replica.seal(&mut batch, self.time);
             let outcomes = self.gateway.take_answers(now, view.position());
             self.storage.has_unreleased |= !outcomes.is_empty();
-            self.storage.slowness.note_batch(batch.versions.len());
+            self.storage.slowness.note_batch(batch.versions.len() + batch.receipts.len());
             self.storage.stall.allow_for(batch.long_values.iter().map(|long| long.bytes()).sum(), batch.applied);
             outputs.push(Output::Apply(Apply { batch, view: self.is_serving().then_some(view), outcomes }));
         }

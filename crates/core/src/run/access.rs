@@ -265,7 +265,7 @@ impl Access for Run<'_> {
         self.destinations_of_reads()
     }
 
-    fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+    fn traceable_requests(&mut self, after: &[u8]) -> Result<Vec<tidemark_base::TracedRequest>, Stop> {
         self.ids_with_receipts(after)
     }
 

@@ -9,6 +9,7 @@ mod access;
 mod ahead;
 #[cfg(debug_assertions)]
 pub(crate) mod audit;
+mod baled;
 mod catalog;
 mod changed;
 mod feed;

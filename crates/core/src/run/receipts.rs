@@ -13,6 +13,8 @@
 //! A backup has no use for a receipt's parts, which speak of this cluster's copies. It keeps the id alone, with an empty record. That
 //! gives way to the id's own row, and otherwise leaves the request in doubt.
 //!
+//! A store keeps most of them in [bales](crate::bale), and makes rows of them when its site comes to look them up.
+//!
 //! Receipts are under neither rule, since while their writer can commit they are read only to [refuse a repeat](super::repeats).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,12 +23,13 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
     Access, ClusterView, Cut, Direction, Doubt, Fate, Fragment, LayoutId, Operation, OwnerId, Position, Provenance,
-    RequestRecord, SiteId, Span, Stop, Trace, adapter,
+    RequestRecord, SiteId, Span, Stop, Trace, TracedRequest, adapter,
 };
 use tidemark_wire::stream::Write;
 
 use super::memo::Scan;
 use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS};
+use crate::Stack;
 use crate::codec::{decode, encode};
 
 /// Receipts stay in the commit record, also of a large update. So only this much of an id's record goes into all of them.
@@ -38,7 +41,7 @@ const PAGE_ROWS: usize = 2048;
 pub(super) struct Receipt {
     #[n(0)]
     pub parts: BTreeSet<(LayoutId, OwnerId)>,
-    /// All of the id's record, its header, or nothing.
+    /// All of the id's record, its header in full or in brief, or nothing.
     #[cbor(n(1), with = "adapter")]
     pub record: Bytes,
     /// In place of a record: see [`RequestRecord::outline`].
@@ -125,7 +128,7 @@ impl Run<'_> {
     /// For the writes so far, by rising key.
     pub(super) fn receipts_for(
         &self,
-        RequestRecord { key, value, header_bytes, outline }: &RequestRecord,
+        RequestRecord { key, value, header_bytes, brief_header, outline }: &RequestRecord,
     ) -> Vec<Write> {
         let Provenance { parts, .. } = self.own_provenance();
         // Answers may show any of the site's rows, so they go only to a standby, which holds all of those.
@@ -138,9 +141,8 @@ impl Run<'_> {
         // Its own id has yet to be written, so these are ids that it restores.
         let restored = self.writes.within(Fragment::of(key));
         let mut receipts = BTreeMap::from_iter(restored.map(|(id_key, ..)| receipt_for_restored(id_key)));
-        let mut leave = |place, length: usize| {
-            let outline = (length == 0).then(|| outline.to_vec());
-            let receipt = Receipt { parts: parts.clone(), record: value.slice(..length), outline };
+        let mut leave = |place, record: Bytes| {
+            let receipt = Receipt { parts: parts.clone(), outline: record.is_empty().then(outline), record };
             receipts.insert(Fragment::receipts(place).receipt_key(key), encode(&receipt));
         };
         let may_pass_heir_by = |part: (LayoutId, OwnerId)| {
@@ -148,17 +150,26 @@ impl Run<'_> {
                 && self.view.context.holders_of_rows(Fragment::receipts(part)).len() + 1 < placement.sites().count()
         };
         if of_rows.clone().any(may_pass_heir_by) {
-            leave(everywhere, 0);
+            leave(everywhere, Bytes::new());
         }
         for &place in &places {
-            let length = match () {
-                () if Some(place) == at_standby && value.len() <= RECORD_BYTES_MAX => value.len(),
-                () if header_bytes * places.len() <= RECORD_BYTES_MAX => *header_bytes,
-                () => 0,
+            let brief = brief_header.as_ref().filter(|_| !self.is_compared_elsewhere(place.1));
+            let record = match () {
+                () if Some(place) == at_standby && value.len() <= RECORD_BYTES_MAX => value.clone(),
+                () if header_bytes * places.len() > RECORD_BYTES_MAX => Bytes::new(),
+                () => brief.map_or_else(|| value.slice(..header_bytes), Bytes::clone),
             };
-            leave(place, length);
+            leave(place, record);
         }
         receipts.into_iter().map(|(key, value)| Write { key, operation: Operation::Insert, number: 1, value }).collect()
+    }
+
+    /// Whether other sites may compare their own requests with those that write the rows of `owner` here. They may well use the same ids
+    /// for different ones.
+    fn is_compared_elsewhere(&self, owner: OwnerId) -> bool {
+        let plan = &self.view.context.plan;
+        let is_open = plan.settings.accepts_writes.iter().any(|it| it.contains_key(plan.placement.owner_name(owner)));
+        plan.placement.writers(owner).len() > 1 || is_open || plan.forwards_writes(self.site())
     }
 
     /// See [`Access::trace_request`].
@@ -200,7 +211,7 @@ impl Run<'_> {
     }
 
     /// See [`Access::traceable_requests`].
-    pub(super) fn ids_with_receipts(&mut self, after: &[u8]) -> Result<Vec<Bytes>, Stop> {
+    pub(super) fn ids_with_receipts(&mut self, after: &[u8]) -> Result<Vec<TracedRequest>, Stop> {
         let (placement, site, home) = (self.rows.placement, self.site(), Fragment::of(after).owner);
         let (issuer, everywhere) = (SiteId(home.0), Fragment::receipts((LayoutId::HOME, home)));
         if issuer == site || !placement.is_retired(issuer) && !self.away.contains(&issuer) {
@@ -213,13 +224,19 @@ impl Run<'_> {
         };
         let saved = self.frontier.receipts_from(issuer).filter(is_saved);
         let fragments = BTreeSet::from_iter(saved.chain([everywhere]).filter(|&it| self.holds(it)));
+        let stacks = fragments.iter().map(|&fragment| Stack { fragment, issuer });
+        let baled = self.baled_ids(stacks.clone(), &after[Fragment::BYTES..])?;
+        if !baled.is_empty() {
+            return Ok(baled);
+        }
+        let traced = |key: Bytes| TracedRequest { place: key.slice(Fragment::BYTES..), key };
         let mut after = Bytes::copy_from_slice(after);
         loop {
             // Beyond the first of the pages' ends, some fragment has yet to be read.
             let (mut ids, mut ends) = (BTreeSet::new(), BTreeSet::new());
-            for receipts in &fragments {
-                let start = [&receipts.receipt_key(&after)[..], &[0]].concat().into();
-                let mut span = Span { start, end: receipts.key(&(home.0 + 1).to_be_bytes()) };
+            for stack in stacks.clone() {
+                let start = Bytes::from([&stack.fragment.receipt_key(&after)[..], &[0]].concat());
+                let mut span = Span { start: start.max(stack.bales().end), ..stack.span() };
                 while !span.is_empty() {
                     let limit = PAGE_ROWS.div_ceil(fragments.len());
                     let page =
@@ -235,10 +252,10 @@ impl Run<'_> {
                     }
                 }
             }
-            let Some(end) = ends.pop_first() else { return Ok(Vec::from_iter(ids)) };
+            let Some(end) = ends.pop_first() else { return Ok(ids.into_iter().map(traced).collect()) };
             ids.retain(|id| *id <= end);
             if !ids.is_empty() {
-                return Ok(Vec::from_iter(ids));
+                return Ok(ids.into_iter().map(traced).collect());
             }
             after = end;
         }
@@ -251,7 +268,10 @@ impl Run<'_> {
     ) -> Result<Option<(Position, Receipt)>, Stop> {
         self.spend(GET_UNITS)?;
         let at = if self.discipline == Discipline::Snapshot { self.at } else { Position::MAX };
-        let version = self.rows.get(&receipts.receipt_key(id_key), at).map_err(|error| self.fail(error))?;
+        let key = receipts.receipt_key(id_key);
+        let baled = self.baled_receipt(&key, at)?;
+        let row = self.rows.get(&key, at).map_err(|error| self.fail(error))?;
+        let version = baled.into_iter().chain(row).max_by_key(|it| it.position);
         // The store removes those that have expired one by one.
         let version = version.filter(|it| it.position >= self.view.retention.requests_from);
         let Some((position, value)) = version.and_then(|it| Some((it.position, it.value?))) else { return Ok(None) };

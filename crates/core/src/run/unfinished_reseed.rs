@@ -60,7 +60,7 @@ impl Run<'_> {
     }
 
     /// The rows of a change of the schema stay, since a table that it has copied has no earlier ones.
-    fn is_of_unfinished_reseed(&self, key: &[u8], position: Position) -> bool {
+    pub(super) fn is_of_unfinished_reseed(&self, key: &[u8], position: Position) -> bool {
         self.away.iter().any(|&writer| {
             let inbox = self.frontier.inbox(writer);
             inbox.reseed.is_some()

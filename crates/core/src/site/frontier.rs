@@ -484,6 +484,11 @@ impl Frontier {
         from_first.take_while(move |it| it.0 == issuer).map(|it| it.1)
     }
 
+    /// The same for every other site.
+    pub fn stacks(&self) -> impl Iterator<Item = crate::Stack> {
+        self.receipts.iter().flat_map(|it| it.0.iter()).map(|&(issuer, fragment)| crate::Stack { fragment, issuer })
+    }
+
     /// The highest `_version` that a deletion has had, for each fragment that has had any.
     pub fn deletions(&self) -> impl Iterator<Item = (Fragment, u64)> {
         self.deleted.iter().map(|(&fragment, &number)| (fragment, number))

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Loss, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
+use tidemark_base::{Format, Fragment, LayoutId, Loss, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::change::{Adoption, FillChunk};
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::schema::SchemaEvent;
@@ -53,7 +53,7 @@ use self::shelf::Shelf;
 pub(crate) use self::stages::{Carrier, PieceRecords, StageChange, Stages};
 use self::tails::Tails;
 use crate::codec::{decode, encode};
-use crate::{Batch, DiskError, EntryId, LogEntry, RecordWrite, Store};
+use crate::{Batch, DiskError, EntryId, LogEntry, OpenBales, RecordWrite, Stack, Store};
 
 const STATE_KEY: &[u8] = b"s";
 
@@ -123,19 +123,26 @@ impl SiteState {
     }
 
     /// Applies one entry, whose `events` these are, adding its writes to `batch`. Returns the record that it adds to the stream, if any.
+    /// Receipts go into bales, unless their stack [`is_sought`](crate::baling::Baling::is_sought).
     pub fn apply(
         &mut self,
         placement: &Placement,
         entry: &LogEntry,
         events: Vec<Event>,
+        mut is_sought: impl FnMut(Stack) -> bool,
         batch: &mut Batch,
     ) -> Option<Record> {
+        let may_bale = self.frontier.changes.course.format >= Format::THIRTEEN;
         let (site, since) = (self.frontier.site(), self.frontier.unpublished_from());
         batch.versions.reserve(events.iter().flat_map(Event::updates).map(|update| update.writes.len()).sum());
         for update in events.iter().flat_map(Event::updates) {
-            batch
-                .versions
-                .extend(update.writes.iter().map(|write| (write.key.clone(), write.version(update.position))));
+            // Only a store makes bales, whatever a peer sends.
+            for write in update.writes.iter().filter(|write| Stack::of_bale(&write.key).is_none()) {
+                let version = write.version(update.position);
+                let is_baled =
+                    Stack::of(&write.key).is_some_and(|it| may_bale && OpenBales::can_take(&version) && !is_sought(it));
+                if is_baled { &mut batch.receipts } else { &mut batch.versions }.push((write.key.clone(), version));
+            }
         }
         self.feed.apply(placement, site, &events, &mut batch.records);
         let (mut items, mut collection, mut is_founded_now) = (Vec::new(), None, false);

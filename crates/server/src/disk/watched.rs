@@ -60,6 +60,14 @@ impl Store for WatchedStore {
         self.store.spill(user)
     }
 
+    fn has_bales(&self, stack: tidemark_core::Stack) -> bool {
+        self.store.has_bales(stack)
+    }
+
+    fn unbale(&self, stack: tidemark_core::Stack) {
+        self.store.unbale(stack);
+    }
+
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.store.record(key).inspect_err(|error| self.report(error))
     }

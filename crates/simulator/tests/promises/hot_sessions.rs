@@ -13,6 +13,7 @@ mod counters;
 mod crowds;
 mod forwarding;
 mod handovers;
+mod receipts;
 mod windows;
 
 const ONE_SITE: &str = "sites = { A = 1 }";

@@ -74,7 +74,7 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
         for (key, row) in &page.rows {
             let record = if row.value.len() > RECORD_BYTES_MAX { header_of(&row.value)? } else { &row.value };
             let record = for_backup(record, row.position, SiteId(fragment.owner.0), access);
-            let Some(row) = shown(key, &record, &roles)? else { continue };
+            let Some(row) = shown(&key[Fragment::BYTES..], key, &record, &roles)? else { continue };
             rows.push(row);
             bytes += key.len() + record.len();
             if rows.len() == PAGE_ROWS || bytes >= PAGE_BYTES {
@@ -115,15 +115,15 @@ fn is_left_out(part: (LayoutId, OwnerId), access: &dyn Access) -> bool {
 /// site writes show them. Their records are empty.
 pub fn traced_page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
     require_administrator(access)?;
-    let Some(mut after) = owner.map(|it| Fragment::requests(it).key(after)) else { return Ok(Vec::new()) };
-    let (roles, mut rows) = (role_names(access)?, Vec::new());
+    let Some(ids) = owner.map(Fragment::requests) else { return Ok(Vec::new()) };
+    let (roles, mut rows, mut after) = (role_names(access)?, Vec::new(), ids.key(after));
     while rows.is_empty()
-        && let keys @ [.., last] = &access.traceable_requests(&after)?[..]
+        && let traced @ [.., last] = &access.traceable_requests(&after)?[..]
     {
-        for key in keys {
-            rows.extend(shown(key, &[], &roles)?);
+        for it in traced {
+            rows.extend(shown(&it.place, &it.key, &[], &roles)?);
         }
-        after = last.clone();
+        after = ids.key(&last.place);
     }
     Ok(rows)
 }
@@ -133,9 +133,9 @@ fn role_names(access: &mut dyn Access) -> Result<BTreeMap<u32, String>> {
 }
 
 /// `None` if the role has been dropped, so that nobody can repeat the request.
-fn shown(key: &[u8], record: &[u8], roles: &BTreeMap<u32, String>) -> Result<Option<[Value; 4]>> {
+fn shown(place: &[u8], key: &[u8], record: &[u8], roles: &BTreeMap<u32, String>) -> Result<Option<[Value; 4]>> {
     let (serial, id) = request_of_key(key).ok_or_else(unreadable)?;
-    let place = Value::Bytea(key[Fragment::BYTES..].into());
+    let place = Value::Bytea(place.into());
     Ok(roles.get(&serial).map(|role| [place, Value::text(role), Value::text(id), Value::Bytea(record.into())]))
 }
 

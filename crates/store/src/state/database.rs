@@ -9,6 +9,7 @@ use rocksdb::{ColumnFamily, DB, FlushOptions, WriteBatch};
 use tidemark_base::Fragment;
 use tidemark_core::{DiskError, LogIndex, Retention};
 
+use super::bales::Bales;
 use super::cache::RowCache;
 use super::collection::Collector;
 use super::encoding::{PROGRESS_KEY, Progress};
@@ -33,6 +34,7 @@ pub struct Database {
     /// tombstones, so only an upper bound keeps a scan out of them. It changes only while `written` is held.
     pub has_unflushed_drop: AtomicBool,
     pub cache: RowCache,
+    pub bales: Bales,
     pub dirty: Mutex<Generations>,
     pub write_back: WriteBack,
     pub waits: Waits,
@@ -44,7 +46,7 @@ pub struct Database {
     pub retention: Mutex<NewestRetention>,
     /// Held for the whole of a flush, so that retentions come into force in order.
     flushing: Mutex<()>,
-    /// Held while spans are dropped, and while a sweep writes. A sweep's write may wait for a flush or a write-back, so it
+    /// Held while spans are dropped, and while a sweep or an unbaling writes. A sweep's write may wait for a flush or a write-back, so it
     /// must not hold up ordinary batches.
     pub dropping: Mutex<()>,
     /// Held for the whole of a sweep, so that when one ends, no other has deletions in hand.
@@ -97,6 +99,7 @@ impl Database {
             rocks,
             has_unflushed_drop: AtomicBool::new(false),
             cache: RowCache::new(budget.row_cache_bytes),
+            bales: Bales::default(),
             dirty: Mutex::new(Generations::new()),
             write_back: WriteBack::new(budget.dirty_bytes),
             waits: Waits::new(),
@@ -112,6 +115,7 @@ impl Database {
             let stored = database.rocks.get_cf(database.records(), PROGRESS_KEY).map_err(from_rocks)?;
             let progress = stored.and_then(|bytes| tidemark_base::encoding::decode(&bytes).ok());
             database.written.lock().progress = progress.ok_or_else(|| corrupt(path, "has lost its applied index"))?;
+            database.find_bales()?;
         }
         Ok(database)
     }

@@ -6,6 +6,7 @@
 //! RocksDB's own write-ahead log is off, because the Raft log can make every batch again. Both column families are
 //! flushed together, so after a crash the store holds a prefix of the batches, and knows the last one's index.
 
+mod bales;
 mod cache;
 mod collection;
 mod database;

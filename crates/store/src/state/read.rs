@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Pack, Position, Span, allocated};
-use tidemark_core::{DiskError, Store, Version, Visit};
+use tidemark_core::{DiskError, Stack, Store, Version, Visit};
 
 use super::cache::Lookup;
 use super::generation::Generations;
@@ -35,6 +35,8 @@ impl Store for DiskStore {
 
     fn pack(&self, span: &Span, direction: Direction, may_pack: bool) -> Result<Option<Arc<Pack>>, DiskError> {
         match self.packs.at_end_of(span, direction) {
+            // Unbaling tells no pack of the rows that it writes.
+            None if span.fragment().is_receipts() => Ok(None),
             None if may_pack && direction == Direction::Forward => allocated::apart(|| self.packs.make(span, self)),
             kept => Ok(kept),
         }
@@ -76,17 +78,19 @@ impl Store for DiskStore {
         if span.is_empty() {
             return Ok(());
         }
-        let (written_back, generations) = self.dirty_rows(span);
-        let swept = Swept::default();
-        let visit = &mut swept.leave_out(visit);
-        let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), Direction::Forward).flat_map(|key| {
-            match self.dirty_versions(&key, written_back, &swept) {
-                Ok(versions) => versions.into_iter().map(|version| Ok((key.clone(), version))).collect(),
-                Err(error) => vec![Err(error)],
-            }
-        });
-        Merge::new(dirty, Direction::Forward, |dirty, stored| stored.position.cmp(&dirty.position), newer)
-            .run(visit, |visit| stored::versions(&self.database, span, visit))
+        let bales = self.database.bales.open.lock().within(span);
+        let rows =
+            bales.rows().filter(|(key, _)| span.contains(key)).map(|(key, it)| Ok((<SmallBytes>::new(&key), it)));
+        Merge::new(rows, Direction::Forward, |_, _| Ordering::Equal, newer)
+            .run(visit, |visit| self.versions_of_rows(span, visit))
+    }
+
+    fn has_bales(&self, stack: Stack) -> bool {
+        self.database.bales.has(stack)
+    }
+
+    fn unbale(&self, stack: Stack) {
+        self.database.bales.want(stack);
     }
 
     fn is_waiting_for_disk(&self) -> bool {
@@ -139,6 +143,21 @@ impl DiskStore {
             if stored.as_ref().is_some_and(|version| version.position > at) { newest_through(at) } else { Ok(stored) }
         })?;
         Ok(stored.into_iter().chain(cached).reduce(newer))
+    }
+
+    /// [`Store::versions`], without the open bales.
+    fn versions_of_rows(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError> {
+        let (written_back, generations) = self.dirty_rows(span);
+        let swept = Swept::default();
+        let visit = &mut swept.leave_out(visit);
+        let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), Direction::Forward).flat_map(|key| {
+            match self.dirty_versions(&key, written_back, &swept) {
+                Ok(versions) => versions.into_iter().map(|version| Ok((key.clone(), version))).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        });
+        Merge::new(dirty, Direction::Forward, |dirty, stored| stored.position.cmp(&dirty.position), newer)
+            .run(visit, |visit| stored::versions(&self.database, span, visit))
     }
 
     /// The last generation that has been written back, and those after it.

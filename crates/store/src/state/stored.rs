@@ -165,7 +165,7 @@ impl Cursor<'_, '_> {
     }
 }
 
-fn within(span: &Span) -> ReadOptions {
+pub fn within(span: &Span) -> ReadOptions {
     between(&encoding::bound(&span.start), &encoding::bound(&span.end))
 }
 

@@ -1,5 +1,5 @@
-//! Two threads: one writes generations back as they fill, and one keeps collection going however slowly the store is
-//! written.
+//! Three threads: one writes generations back as they fill, one unbales receipts, and one keeps collection going however slowly
+//! the store is written.
 //!
 //! Only a compaction collects, only flushes start one, and only a flush brings a retention into force. Left to fill
 //! its write buffers, a quiet store might do none of that for hours.
@@ -45,6 +45,8 @@ impl Upkeep {
         let mut upkeep = Self { database: database.clone(), stop: Some(stop), threads: Vec::new() };
         let (named, shared) = (|name: &str| std::thread::Builder::new().name(name.into()), database.clone());
         upkeep.threads.push(named("store-upkeep").spawn(move || run(&shared, &stopped))?);
+        let shared = database.clone();
+        upkeep.threads.push(named("unbaling").spawn(move || shared.unbale_when_asked())?);
         upkeep.threads.push(named("write-back").spawn(move || database.write_back_when_asked())?);
         Ok(upkeep)
     }
@@ -54,6 +56,7 @@ impl Drop for Upkeep {
     fn drop(&mut self) {
         self.stop = None;
         self.database.write_back.stop();
+        self.database.bales.stop();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

@@ -152,6 +152,9 @@ impl Database {
         // One is left over if the last try failed.
         self.write_back_closed(&retention)?;
         let mut written = self.written.lock();
+        let mut bales = self.bales.open.lock();
+        self.add_bales(&bales.close(), &mut written);
+        drop(bales);
         let mut dirty = self.dirty.lock();
         let (number, has_batches) = {
             let open = dirty.open.read();
@@ -184,24 +187,41 @@ impl Database {
     }
 
     fn add_to_open_generation(&self, batch: &Batch, versions: &[&(Bytes, Version)], written: &mut Written) {
+        let before = written.weight();
+        written.progress.applied = batch.applied;
+        written.version_count += batch.versions.len() as u64;
+        if !batch.receipts.is_empty() {
+            let mut bales = self.bales.open.lock();
+            let bytes_before = bales.bytes();
+            let full = self.bales.add(&mut bales, &batch.receipts);
+            written.dirty_bytes = (written.dirty_bytes + bales.bytes()).saturating_sub(bytes_before);
+            self.add_bales(&full, written);
+        }
+        self.add(versions, &batch.records, written);
+        if (before..written.weight()).contains(&self.write_back.due_bytes.load(Relaxed)) {
+            self.write_back.give(Order::Write);
+        }
+    }
+
+    fn add_bales(&self, rows: &[(Bytes, Version)], written: &mut Written) {
+        if !rows.is_empty() {
+            self.add(&Vec::from_iter(rows), &[], written);
+        }
+    }
+
+    fn add(&self, versions: &[&(Bytes, Version)], records: &[RecordWrite], written: &mut Written) {
         let open = self.dirty.lock().open.clone();
         let retention = self.retention.lock().value.clone();
         let (number, mut new_rows) = (open.read().number, Vec::with_capacity(versions.len()));
         let growth = self.cache.add(versions, (number, &retention), |key| new_rows.push(key));
         let mut bytes = written.dirty_bytes.saturating_add_signed(growth);
-        written.progress.applied = batch.applied;
-        written.version_count += batch.versions.len() as u64;
         let mut open = open.write();
         bytes += new_rows.into_iter().map(|key| open.add_row(key)).sum::<usize>();
-        bytes += batch.records.iter().map(|record| open.add_record(record)).sum::<usize>();
+        bytes += records.iter().map(|record| open.add_record(record)).sum::<usize>();
         open.progress = Some(written.progress);
         drop(open);
-        let before = written.weight();
         written.dirty_bytes = bytes;
-        written.record_bytes += batch.records.iter().map(record_bytes).sum::<usize>();
-        if (before..written.weight()).contains(&self.write_back.due_bytes.load(Relaxed)) {
-            self.write_back.give(Order::Write);
-        }
+        written.record_bytes += records.iter().map(record_bytes).sum::<usize>();
     }
 
     fn write_back_closed(&self, retention: &Retention) -> Result<(), DiskError> {
@@ -236,7 +256,8 @@ impl Database {
     /// For a batch that drops spans, which a generation cannot do. Nothing may be dirty.
     fn write_through(&self, batch: &Batch, written: &mut Written) -> Result<(), DiskError> {
         self.has_unflushed_drop.store(true, Relaxed);
-        let mut changes = self.put_versions(batch.versions.iter(), written.progress.epoch)?;
+        let versions = batch.versions.iter().chain(&batch.receipts);
+        let mut changes = self.put_versions(versions.clone(), written.progress.epoch)?;
         for span in batch.dropped.iter().filter(|span| !span.is_empty()) {
             changes.delete_range(encoding::bound(&span.start), encoding::bound(&span.end));
         }
@@ -252,7 +273,7 @@ impl Database {
         }
         let progress = Progress { applied: batch.applied, epoch: Epoch(written.progress.epoch.0 + 1) };
         self.put_with_progress(changes, progress)?;
-        batch.versions.iter().for_each(|(key, _)| self.cache.invalidate(key));
+        versions.for_each(|(key, _)| self.cache.invalidate(key));
         self.cache.remove_spans(&batch.dropped);
         written.progress = progress;
         written.version_count += batch.versions.len() as u64;
@@ -260,7 +281,7 @@ impl Database {
     }
 
     /// Returns the last piece, unwritten.
-    fn put_versions<'a>(
+    pub fn put_versions<'a>(
         &self,
         versions: impl Iterator<Item = &'a (Bytes, Version)>,
         epoch: Epoch,

@@ -1,5 +1,6 @@
 //! Tests of a data folder through its public interface, against the disks in memory where they can say what is right.
 
+mod bales;
 mod crash;
 mod damage;
 mod folder;

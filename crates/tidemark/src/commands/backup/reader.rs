@@ -19,8 +19,8 @@ const COPY_TOO_STALE: &str = "55T02";
 
 pub struct Reader {
     target: Target,
-    /// Counted round, as for [`Target::connect`].
-    node: usize,
+    /// Counted round, as for [`Target::connect`]. It rises if the reading moves on to another.
+    pub node: usize,
     position: String,
     without: Vec<String>,
     connection: Connection,
@@ -53,10 +53,10 @@ impl Reader {
     /// The rows up to the one with which they reach `bytes_max`, and whether the query had more.
     pub async fn first_rows(&mut self, query: &str, bytes_max: usize) -> anyhow::Result<(Vec<Row>, bool)> {
         if self.block_bytes > BLOCK_BYTES_MAX {
-            let mut connection = self.target.connect(self.node).await?;
+            let (mut connection, node) = connect(&self.target, self.node).await?;
             prepare(&mut connection, &self.without).await?;
             let (target, position) = (self.target.clone(), self.position.clone());
-            let next = Self::open(connection, target, self.node, position, self.without.clone()).await?;
+            let next = Self::open(connection, target, node, position, self.without.clone()).await?;
             ensure!(next.digest == self.digest, too_early("the schema has changed".to_owned()));
             *self = next;
         }
@@ -64,6 +64,17 @@ impl Reader {
         let outcome = in_time(self.connection.query_start(query, bytes_max)).await?.outcomes.pop().unwrap_or_default();
         let has_more = outcome.tag != format!("SELECT {}", outcome.rows.len());
         Ok((outcome.rows, has_more))
+    }
+}
+
+/// As [`Target::connect`], with the number of the node that it has reached.
+pub async fn connect(target: &Target, first: usize) -> Result<(Connection, usize), Failure> {
+    let mut node = first;
+    loop {
+        match target.connect_to(node).await {
+            Err(_) if node + 1 < first + target.addresses.len() => node += 1,
+            connected => return Ok((connected?, node)),
+        }
     }
 }
 

@@ -48,9 +48,14 @@ struct Batch {
 
 /// Makes no file if there are no ids.
 pub async fn save(reader: &mut Reader, mut saved: RequestIds, out: &Path) -> anyhow::Result<Option<RequestIds>> {
-    let mut after = String::new();
-    while let Some(place) = saved.append(reader.rows(&saved.query(&after)).await?, out)? {
-        after = place;
+    let mut after = Some(String::new());
+    while let Some(place) = after {
+        let node = reader.node;
+        after = saved.append(reader.rows(&saved.query(&place)).await?, out)?;
+        // Each node has its own order for these, and an id may be saved twice.
+        if saved.is_traced && reader.node != node {
+            after = Some(String::new());
+        }
     }
     Ok((!saved.roles.is_empty()).then_some(saved))
 }

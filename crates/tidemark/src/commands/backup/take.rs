@@ -142,9 +142,9 @@ async fn copy_all(
 ) -> anyhow::Result<(Copied, Owners)> {
     // Logins are slow and the present is kept for a few seconds only, so they come first.
     let connect = |(site, without): (Site, Vec<String>)| async move {
-        let mut connection = site.target.connect(attempt).await?;
+        let (mut connection, node) = reader::connect(&site.target, attempt).await?;
         reader::prepare(&mut connection, &without).await?;
-        Ok((connection, site.target))
+        Ok((connection, (site.target, node)))
     };
     let connections = at_each(sites, sites.iter().map(|it| (it.clone(), without.to_vec())).collect(), connect).await?;
     let presents = at_each(sites, connections, async |(mut connection, site)| {
@@ -155,7 +155,8 @@ async fn copy_all(
     let (connections, presents): (Vec<_>, Vec<_>) = presents.await?.into_iter().unzip();
     // The latest, so that the backup has all that any site had acknowledged when it began.
     let position = presents.into_iter().max().context("the cluster has no site")?.to_string();
-    let open = |(connection, target)| Reader::open(connection, target, attempt, position.clone(), without.to_vec());
+    let open =
+        |(connection, (target, node))| Reader::open(connection, target, node, position.clone(), without.to_vec());
     let readers = at_each(sites, connections, open).await?;
     // The same text would not do: a table that has been dropped and made anew has that too.
     if let Some(other) = readers.iter().position(|reader| reader.digest != readers[0].digest) {

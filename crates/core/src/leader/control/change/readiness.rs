@@ -48,6 +48,8 @@ enum Wait {
     Lane,
     /// The change misstates how far a lost site's stream got here, and so might keep the wrong copy.
     StreamEnd,
+    /// Receipts that it will look up after the switch are still in bales. Unlike the others, this concerns only the leader's own store.
+    Bales,
 }
 
 impl Readiness {
@@ -148,6 +150,7 @@ impl Readiness {
             Wait::Snapshot(source) => format!("the stream from {} to catch up", name(source)),
             Wait::SlowCopy => "its slowest copy to catch up".to_owned(),
             Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
+            Wait::Bales => "its index of the request ids that it takes over".to_owned(),
             Wait::StreamEnd => "a change that is right about how much it has of the lost site's stream".to_owned(),
         };
         self.waits(replica, sender).into_iter().map(words).collect()
@@ -184,7 +187,8 @@ impl Readiness {
         };
         let mut losses = context.change.iter().flat_map(|(change, _)| change.new.placement.losses());
         let end = losses.any(is_misstated).then_some(Wait::StreamEnd);
-        let own = [lane, end, self.unfed_heir.map(Wait::Feeds)].into_iter().flatten();
+        let bales = (context.stage() == Stage::Fill && replica.is_unbaling).then_some(Wait::Bales);
+        let own = [lane, end, bales, self.unfed_heir.map(Wait::Feeds)].into_iter().flatten();
         behind.into_iter().map(Wait::Stream).chain(of_sources).chain(own).collect()
     }
 }

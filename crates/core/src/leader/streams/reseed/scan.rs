@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Operation, Placement, Position, SiteId, Span};
 use tidemark_wire::stream::Write;
 
-use crate::{DiskError, Store, Version};
+use crate::{DiskError, Stack, Store, Version, unpack_bale};
 
 /// A row's versions that are not wanted are stepped over up to this many, and then a seek is cheaper.
 const SKIPPED_MAX: usize = 8;
@@ -73,6 +73,7 @@ struct Step<'a> {
     found: Vec<(Position, Write)>,
     versions_read: usize,
     bytes_read: usize,
+    failure: Option<DiskError>,
 }
 
 impl Scan {
@@ -105,6 +106,7 @@ impl Scan {
             found: Vec::new(),
             versions_read: 0,
             bytes_read: 0,
+            failure: None,
         };
         while !step.is_spent() {
             self.next = match &self.next {
@@ -117,7 +119,7 @@ impl Scan {
             };
         }
         self.read = StepSize { versions: step.versions_read, bytes: step.bytes_read };
-        Ok(step.found)
+        step.failure.map_or(Ok(step.found), Err)
     }
 
     fn read_rows(&self, store: &dyn Store, start: Bytes, step: &mut Step) -> Result<Next, DiskError> {
@@ -171,6 +173,18 @@ impl Step<'_> {
     /// Keeps `version` if the holder may lack it. Returns its position if the holder may need older ones too.
     fn take(&mut self, key: &[u8], version: Version) -> Option<Position> {
         self.count(key, &version);
+        if let Some(stack) = Stack::of_bale(key) {
+            #[cfg(debug_assertions)]
+            if crate::Mistake::ScanSkipsBales.is_planted() {
+                return None;
+            }
+            match (version.position >= self.since).then(|| unpack_bale(stack, &version)) {
+                Some(Ok(receipts)) => receipts.into_iter().for_each(|(key, version)| _ = self.take(&key, version)),
+                Some(Err(error)) => self.failure = Some(error),
+                None => {}
+            }
+            return None;
+        }
         let Version { position, number, value } = version;
         if self.whose.includes(self.placement, Fragment::of(key), position) && position >= self.since {
             let operation = if value.is_some() { Operation::Update } else { Operation::Delete };

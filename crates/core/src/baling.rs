@@ -1,0 +1,53 @@
+//! Decides which receipts a node keeps in [bales](crate::bale), and has the store unbale those that its site has come to need.
+//!
+//! This bears only on speed. A look-up searches the bales too, and is refused while there are too many.
+
+use std::collections::BTreeMap;
+
+use tidemark_base::{Fragment, LayoutId, Plan, SiteId};
+
+use crate::View;
+use crate::bale::Stack;
+use crate::context::Context;
+
+/// It holds under one [`Context`].
+#[derive(Default)]
+pub(crate) struct Baling {
+    is_sought: BTreeMap<Stack, bool>,
+}
+
+impl Baling {
+    /// Whether the site's transactions may look receipts up in `stack`, now or once the present change has switched.
+    pub fn is_sought(&mut self, context: &Context, stack: Stack) -> bool {
+        let under = |plan: &Plan| is_sought(plan, context.site, stack);
+        *self
+            .is_sought
+            .entry(stack)
+            .or_insert_with(|| under(&context.plan) || context.coming_plan().is_some_and(|it| under(&it)))
+    }
+
+    /// Says whether any of those have yet to be unbaled.
+    pub fn unbale_sought(&mut self, context: &Context, view: &View) -> bool {
+        let is_due = |&it: &Stack| self.is_sought(context, it) && view.store.has_bales(it);
+        view.frontier.stacks().filter(is_due).inspect(|&it| view.store.unbale(it)).count() > 0
+    }
+}
+
+fn is_sought(plan: &Plan, site: SiteId, Stack { fragment, issuer }: Stack) -> bool {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::ForeseeNoLookUp.is_planted() {
+        return false;
+    }
+    let (placement, (layout, owner)) = (&plan.placement, fragment.placed_as());
+    if layout == LayoutId::HOME || issuer == site {
+        return layout == LayoutId::HOME;
+    }
+    let writers = placement.writers(owner);
+    let inherits = || placement.homes_written_by(site).any(|it| it == issuer || it == SiteId(owner.0));
+    let stands_by = || [owner, placement.owner_of(issuer)].into_iter().any(|it| placement.standby_of(it) == Some(site));
+    // A request that has read these rows may have been sent to their writer before.
+    let may_send = |client| plan.destination(client, Fragment::private(owner)).is_some() || writers.contains(&client);
+    let is_client = |&client: &SiteId| client == site || plan.runs_writes_from(site, client);
+    let forwards = || plan.settings.accepts_writes.is_some() && placement.sites().filter(is_client).any(may_send);
+    writers.contains(&site) || inherits() || stands_by() || forwards()
+}
