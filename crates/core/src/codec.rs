@@ -73,6 +73,7 @@ mod tests {
                 tenure: None,
                 stamp: None,
                 sent: None,
+                idle: None,
             },
             Event::CollectGarbage(GarbageCollection {
                 elapsed: seconds(1),

@@ -95,6 +95,8 @@ pub enum Event {
         sent: Option<(Term, Moment)>,
         #[n(7)]
         stamp: Option<Stamp>,
+        #[n(8)]
+        idle: Option<Box<crate::stream::Idle>>,
     },
     #[n(11)]
     Reseed {

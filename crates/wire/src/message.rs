@@ -256,6 +256,9 @@ pub struct Progress {
     /// From format 11, if the holder has lost rows that the stream will not bring again, and wants a reseed from the start.
     #[n(14)]
     pub has_lost_rows: Option<bool>,
+    /// What the writer has said of the record `accepted`.
+    #[n(15)]
+    pub idle: Option<Box<crate::stream::Idle>>,
 }
 
 /// How much of a site's stream a caller has. It is shown to a node that may not know the caller, and so takes no ping from it.

@@ -232,6 +232,22 @@ pub struct Packet {
     /// Of `through` and `tenure`.
     #[n(10)]
     pub stamp: Option<Stamp>,
+    /// Set, from format 13, if `through` is such a record.
+    #[n(11)]
+    pub idle: Option<Idle>,
+}
+
+/// A writer's word that its latest records are only [`Notice::FeedEnds`]. A writer that loses them has lost no row and no promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Idle {
+    /// The last record that has anything else, and in which it was made.
+    #[n(0)]
+    pub after: StreamNumber,
+    #[n(1)]
+    pub tenure: Option<Tenure>,
+    /// That of the writer's last commit, which may have had no holder.
+    #[n(2)]
+    pub last_commit: Position,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -648,6 +664,7 @@ mod tests {
             let packet = Packet {
                 tenure: None,
                 stamp: None,
+                idle: None,
                 writer: a,
                 stream_id: StreamId(0),
                 sent: Default::default(),

@@ -302,7 +302,7 @@ impl Leader {
         self.canvass.hear_known(host.now, from.site, ping, &host.replica.view);
         // An emptied site says why it waits. The progress of its lost stream would only make it stop.
         if !self.recognition.is_waiting() && !may_forget_us(&host.replica.context, ping) {
-            self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
+            self.sender.note_progress(host, from.site, progress, &mut self.pending);
         }
         Ok(())
     }

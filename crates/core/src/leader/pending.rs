@@ -229,6 +229,7 @@ impl Pending {
                 tenure: None,
                 stamp: None,
                 sent: None,
+                idle: None,
             });
             self.cadence.note(Urgency::Protocol, self.is_in_flight());
         }

@@ -59,6 +59,7 @@ impl Leader {
         if is_dropping && !self.contacts.take_in_order(writer, packet.sent) {
             return;
         }
+        let is_idle_news = packet.through > inbox.received || inbox.idle.is_none();
         let mut items = Vec::with_capacity(packet.records.iter().map(|record| record.items.len()).sum());
         let new = packet.records.drain(..).filter(|it| it.number > inbox.received).flat_map(|record| record.items);
         // A writer at the switch sends direct, and to each site apart. Any other has settled, and has left out earlier rows of the
@@ -78,11 +79,12 @@ impl Leader {
                 self.scheduler.note_notice(&mut self.pending, writer, notice);
             }
         }
-        let Packet { stream_id, through, marks, tide, tenure, stamp, .. } = packet;
+        let Packet { stream_id, through, marks, tide, tenure, stamp, idle, .. } = packet;
         self.clocks.tides.note_announcement(writer, marks.early, tide);
         self.contacts.note_received(writer, &items);
         let sent = is_dropping.then_some(packet.sent);
-        self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent });
+        let idle = idle.filter(|_| is_idle_news).map(Box::new);
+        self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent, idle });
         self.clocks.late.iter_mut().for_each(|late| late.note_packet(host.now, writer, &self.pending.frontier));
         self.scheduler.note_mark(writer);
     }

@@ -212,6 +212,7 @@ mod tests {
                 tenure: None,
                 stamp: None,
                 sent: None,
+                idle: None,
                 items,
                 through: StreamNumber(1),
                 marks: Marks::default(),

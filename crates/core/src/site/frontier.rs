@@ -348,7 +348,7 @@ impl Frontier {
                 self.allow_for_deletion(writer, fence, key, number)
             }
             Event::Schema(event) => self.apply_to_schema(placement, event),
-            Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent } => {
+            Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent, idle } => {
                 self.note_end_of_dropped(placement, *writer);
                 for item in items {
                     self.receive(placement, (*writer, *through), item, grants);
@@ -356,6 +356,9 @@ impl Frontier {
                 let inbox = self.inboxes.get_mut(*writer);
                 inbox.stream_id = Some(*stream_id);
                 inbox.receive_through(*through, *tenure, *stamp);
+                if idle.is_some() && (*through, *tenure) == (inbox.received, inbox.tenure) {
+                    inbox.idle.clone_from(idle);
+                }
                 let is_dropped = |fragment| placement.is_dropped_copy(self.site, fragment);
                 // A new leader may take a packet that has been overtaken. Rows may have been left out before it.
                 let is_overtaken = sent.is_some() && *sent < inbox.newest_packet;

@@ -12,7 +12,7 @@ use tidemark_base::{
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
-use tidemark_wire::stream::{ReseedProgress, Stamp, StreamId, StreamNumber, Tenure, Update};
+use tidemark_wire::stream::{Idle, ReseedProgress, Stamp, StreamId, StreamNumber, Tenure, Update};
 
 use super::ledger::Ledger;
 
@@ -83,6 +83,9 @@ pub(crate) struct Inbox {
     /// Of `received` and `tenure`.
     #[n(28)]
     pub stamp: Option<Stamp>,
+    /// Likewise.
+    #[n(51)]
+    pub idle: Option<Box<Idle>>,
     #[cbor(n(15), default)]
     earlier_tenures: EarlierTenures,
     /// The last record that is known to have brought all that it had for the copies which a change drops here. The writer leaves
@@ -141,7 +144,7 @@ impl Inbox {
                 self.earlier_tenures.rotate_right(1);
                 self.earlier_tenures[0] = Some((ended.0, self.received.0));
             }
-            (self.received, self.tenure, self.stamp) = (through, tenure, stamp);
+            (self.received, self.tenure, self.stamp, self.idle) = (through, tenure, stamp, None);
         }
     }
 

@@ -183,6 +183,9 @@ impl SiteState {
             }
         }
         let record = self.outbox.append(placement, site, since, items, self.frontier.own.marks, &mut batch.records);
+        if self.frontier.changes.course.format >= tidemark_base::Format::THIRTEEN {
+            self.outbox.begin_noting_idleness(self.frontier.present());
+        }
         (self.applied, batch.applied) = (entry.id, entry.id.index);
         if let Some(collection) = collection {
             self.collect_garbage(placement, &collection, batch);
@@ -287,7 +290,9 @@ impl SiteState {
     fn collect_garbage(&mut self, placement: &Placement, collection: &GarbageCollection, batch: &mut Batch) {
         self.outbox.collect_garbage(collection, &mut batch.records);
         let site = self.frontier.site();
-        let unsettled_from = match is_filling(placement, site) || placement.may_get_last_writes(site) {
+        // One member's reseed may bring a version long after another's has brought its deletion.
+        let is_refilled = self.frontier.inboxes.iter().any(|inbox| inbox.has_lost_rows());
+        let unsettled_from = match is_refilled || is_filling(placement, site) || placement.may_get_last_writes(site) {
             true => Position::MIN,
             false => self.outbox.unsettled_from().min(self.installs.oldest()),
         };

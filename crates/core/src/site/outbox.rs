@@ -13,7 +13,7 @@ use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::GarbageCollection;
 use tidemark_wire::message::Progress;
 use tidemark_wire::promises::Marks;
-use tidemark_wire::stream::{Item, Notice, Record, Stamp, StreamKey, StreamNumber, Tenure};
+use tidemark_wire::stream::{Idle, Item, Notice, Record, Stamp, StreamKey, StreamNumber, Tenure};
 
 use crate::codec::{decode, encode};
 use crate::context::Context;
@@ -21,6 +21,7 @@ use crate::{DiskError, RecordWrite, Store};
 
 /// A holder that has been away for more elections than this is not checked for a fork.
 const TENURES_MAX: usize = 256;
+const COMMITS_AT_ELECTIONS_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Outbox {
@@ -40,6 +41,12 @@ pub(crate) struct Outbox {
     /// With the first record that was made under it, or 0 if the site was founded with it.
     #[n(5)]
     key: Option<(StreamKey, StreamNumber)>,
+    /// From format 13 on.
+    #[n(6)]
+    idle: Option<Idle>,
+    /// What [`Idle::last_commit`] was when the latest tenures began. A site that has gone back begins one.
+    #[n(7)]
+    commits_at_elections: Option<VecDeque<Position>>,
 }
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -94,6 +101,30 @@ impl Outbox {
             self.tenures.pop_front();
         }
         self.tenures.push_back((StreamNumber(self.last.0 + 1), tenure));
+        if let Some(Idle { last_commit, .. }) = self.idle {
+            let commits = self.commits_at_elections.get_or_insert_default();
+            commits.retain(|&it| it != last_commit);
+            commits.push_front(last_commit);
+            commits.truncate(COMMITS_AT_ELECTIONS_MAX);
+        }
+    }
+
+    /// The site's `present` stands for all its earlier commits.
+    pub fn begin_noting_idleness(&mut self, present: Position) {
+        if self.idle.is_none() {
+            self.idle = Some(Idle { after: self.last, tenure: self.tenure_of(self.last), last_commit: present });
+        }
+    }
+
+    /// For a packet that goes `through` this record.
+    pub fn idle_at(&self, through: StreamNumber) -> Option<Idle> {
+        self.idle.filter(|idle| idle.after < through)
+    }
+
+    /// Whether the site has all that it had when it said this, be it on disks that it has since lost.
+    pub fn has_all_before(&self, said: &Idle) -> bool {
+        let own = self.idle.iter().map(|it| &it.last_commit).chain(self.commits_at_elections.iter().flatten());
+        said.after <= self.last && !self.is_forked(said.after, said.tenure) && { own }.any(|&it| it == said.last_commit)
     }
 
     /// In which the record `number` was made, if that is still known. Two streams that agree on this agree up to there.
@@ -163,9 +194,20 @@ impl Outbox {
                 has_holders
             }
         };
+        if let Some(idle) = &mut self.idle
+            && let Some(Item::Update(update)) =
+                items.iter().rfind(|it| matches!(it, Item::Update(it) if !it.is_empty()))
+        {
+            idle.last_commit = update.position;
+        }
         items.retain_mut(|item| self.address(item, number, &mut owe_holders));
         if items.is_empty() {
             return None;
+        }
+        if let Some(idle) = &mut self.idle
+            && !items.iter().all(|it| matches!(it, Item::Notice { notice: Notice::FeedEnds(_), .. }))
+        {
+            (idle.after, idle.tenure) = (number, self.tenures.back().map(|&(_, tenure)| tenure));
         }
         self.last = number;
         let record = Record { number, items, marks };

@@ -349,6 +349,7 @@ impl Contact {
             relayed: for_leader(self.relayed),
             tenure: pending.inbox(site).tenure,
             stamp: pending.inbox(site).stamp,
+            idle: pending.inbox(site).idle.clone(),
             straggler: sight.straggler,
             stored_through: Some(inbox.promises.marks.late),
         };

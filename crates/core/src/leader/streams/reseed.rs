@@ -15,7 +15,8 @@
 //! A large update may be on its way at the base. If it has committed, the scan waits until it is installed. If not, its
 //! pieces so far are sent first, and the stream brings the rest.
 //!
-//! A holder that has lost records which it had confirmed is sent all that this site has ever written or inherited, and then a [`roll`].
+//! A holder that has lost records which it had confirmed is sent all that this site has ever written, and then a [`roll`].
+//! See [`Lack`] for what it has inherited.
 
 mod roll;
 mod scan;
@@ -42,11 +43,22 @@ use crate::{DiskError, LogIndex, Output, Term};
 /// A holder that has many rows to strike off logs some under the number of the chunk before, and the first chunk would begin anew.
 pub(in crate::leader) const FIRST_ROLL: u64 = 2;
 
+/// What a holder may lack.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::leader) enum Lack {
+    /// What this site has committed from this position on.
+    Since(Position),
+    /// Any of what the stream has brought. It has gone back, but only to after the last change of placement.
+    Streamed,
+    /// Also what former writers and fills have brought. The holder cannot tell which of those versions it has had, and may have
+    /// collected a deletion that this site has yet to hear of. A change leaves no such deletion from before it.
+    Anything,
+}
+
 pub(in crate::leader) struct Reseed {
     term: Term,
     holder: SiteId,
-    /// The holder has all that this site committed before this position. That is unknown if it has gone back.
-    since: Option<Position>,
+    lack: Lack,
     /// The entry that gives up this site's fences at the holder. The base must come after it.
     barrier: LogIndex,
     /// Absent until the barrier is stored and the holder answers.
@@ -84,9 +96,15 @@ struct Gathered {
     bytes: usize,
 }
 
+impl Lack {
+    fn since(self) -> Position {
+        if let Self::Since(position) = self { position } else { Position::MIN }
+    }
+}
+
 impl Reseed {
-    pub fn new(term: Term, holder: SiteId, since: Option<Position>, barrier: LogIndex) -> Self {
-        Self { term, holder, since, barrier, pass: None }
+    pub fn new(term: Term, holder: SiteId, lack: Lack, barrier: LogIndex) -> Self {
+        Self { term, holder, lack, barrier, pass: None }
     }
 
     pub fn is_done(&self, confirmed: StreamNumber) -> bool {
@@ -96,7 +114,7 @@ impl Reseed {
     /// A position before which a holder that has `confirmed` this much is known to have everything.
     pub fn complete_before(&self, confirmed: StreamNumber) -> Position {
         let end = self.pass.as_ref().and_then(|pass| pass.end).filter(|&(through, _)| confirmed >= through);
-        end.map_or(self.since.unwrap_or(Position::MIN), |(_, position)| position)
+        end.map_or(self.lack.since(), |(_, position)| position)
     }
 
     pub fn note_progress(&mut self, progress: Option<ReseedProgress>) {
@@ -123,7 +141,7 @@ impl Reseed {
         }
         let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(host.now, self.holder));
         let Some(leader) = leader.filter(|_| host.replica.stored >= self.barrier) else { return Ok(false) };
-        let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.since, state));
+        let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.lack, state));
         if pass.is_window_open(context.tuning.sizes.in_flight_bytes_max) {
             pass.overflow_bytes = 0;
         }
@@ -138,7 +156,7 @@ impl Reseed {
 }
 
 impl Pass {
-    fn new(context: &Context, term: Term, holder: SiteId, since: Option<Position>, state: &SiteState) -> Self {
+    fn new(context: &Context, term: Term, holder: SiteId, lack: Lack, state: &SiteState) -> Self {
         let uninstalled = state.installs.updates().map(|update| update.position);
         let mut pass = Self {
             progress: ReseedProgress { term, base: state.outbox.last, chunk: 0 },
@@ -146,12 +164,12 @@ impl Pass {
             uninstalled: uninstalled
                 .filter(|position| context.placement().is_committer(context.site, *position))
                 .collect(),
-            scan: match since {
-                Some(since) => Scan::new(Whose::Own(context.site), since),
-                None => Scan::new(Whose::OwnAndInherited(context.site), Position::MIN),
+            scan: match lack {
+                Lack::Anything => Scan::new(Whose::OwnAndInherited(context.site), Position::MIN),
+                _ => Scan::new(Whose::Own(context.site), lack.since()),
             },
-            roll_call: since.is_none().then(RollCall::default),
-            whole_under: since.is_none().then(|| context.base_plan.placement.spec().number),
+            roll_call: (!matches!(lack, Lack::Since(_))).then(RollCall::default),
+            whole_under: (lack == Lack::Anything).then(|| context.base_plan.placement.spec().number),
             followed: state.outbox.last,
             overflow_bytes: 0,
             streamed_in: None,
@@ -253,7 +271,7 @@ impl Pass {
             };
             let end = ReseedEnd {
                 former_feeds: self
-                    .roll_call
+                    .whole_under
                     .is_some()
                     .then(|| state.feed.ends().filter(|it| is_inherited(it.0)).collect()),
                 deleted: self.roll_call.is_some().then(|| state.frontier.deletions().filter(is_sent).collect()),

@@ -13,19 +13,20 @@ mod recent;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_base::{Moment, SiteId, Stage, Tick};
 use tidemark_wire::message::{Body, Keepsake, Progress};
 use tidemark_wire::promises::Marks;
-use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
+use tidemark_wire::stream::{Destination, Item, Notice, Packet, Record, StreamNumber};
 
 use self::cursor::{Cursor, Milestone};
 use self::parts::Parts;
 pub(in crate::leader) use self::recent::Recent;
 use super::provenance::tag;
-use super::reseed::Reseed;
+use super::reseed::{Lack, Reseed};
 use crate::context::Context;
 use crate::leader::Host;
 use crate::leader::contacts::Contacts;
+use crate::leader::pending::Pending;
 use crate::leader::time::clocks::Clocks;
 use crate::leader::time::lanes::phases::Phases;
 use crate::remains::advice_on_lost_disks;
@@ -115,6 +116,9 @@ impl Sender {
 
     /// Whether `progress` fits this site's stream. If it proves records that the site lacks, the site is in doubt.
     pub fn check_progress(&mut self, holder: SiteId, progress: &Progress, outbox: &Outbox) -> bool {
+        if self.has_only_idle_records_more(holder, progress, outbox) {
+            return false;
+        }
         let is_forked = outbox.is_forked(progress.accepted, progress.tenure);
         if progress.confirmed.min(progress.accepted) > outbox.last || is_forked {
             if !outbox.is_made_up(&self.context, holder, progress) {
@@ -130,6 +134,13 @@ impl Sender {
         !is_forked && progress.accepted <= outbox.last && progress.confirmed <= progress.accepted
     }
 
+    /// Whether the site has gone back, but has lost only what a change of placement has put in its stream.
+    fn has_only_idle_records_more(&self, holder: SiteId, progress: &Progress, outbox: &Outbox) -> bool {
+        progress.idle.as_ref().is_some_and(|idle| outbox.has_all_before(idle))
+            && (progress.accepted > outbox.last || outbox.is_forked(progress.accepted, progress.tenure))
+            && !outbox.is_made_up(&self.context, holder, progress)
+    }
+
     /// The same for a site that has no name here. With certificates, it is believed only if it shows this site's stamp.
     pub fn check_keepsake(&mut self, site: SiteId, keepsake: Keepsake, outbox: &Outbox) {
         let Keepsake { received, tenure, stamp, .. } = keepsake;
@@ -140,17 +151,39 @@ impl Sender {
         }
     }
 
-    pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
-        if !self.check_progress(holder, progress, outbox) {
+    pub fn note_progress(&mut self, host: &Host, holder: SiteId, progress: &Progress, pending: &mut Pending) {
+        let (now, outbox) = (host.now, &host.replica.state.outbox);
+        let Some(idle) = progress.idle.as_ref().filter(|_| self.has_only_idle_records_more(holder, progress, outbox))
+        else {
+            if self.check_progress(holder, progress, outbox) {
+                self.move_cursor(now, holder, progress, outbox.has_gone_back(holder, progress.accepted), outbox);
+            }
             return;
+        };
+        // It would take this site's records for those that it has. So it is reseeded, once the stream has passed them.
+        if outbox.last <= progress.accepted {
+            self.cursors.remove(&holder);
+            return pending.give_notice([holder].into_iter().collect(), Notice::FeedEnds(Default::default()));
         }
-        let has_gone_back = outbox.has_gone_back(holder, progress.accepted) || progress.has_lost_rows == Some(true);
-        let is_void = |it: &Cursor| progress.accepted < it.confirmed || it.gone_back.is_some() != has_gone_back;
+        let common =
+            Progress { accepted: idle.after, confirmed: idle.after.min(progress.confirmed), ..progress.clone() };
+        self.move_cursor(now, holder, &common, true, outbox);
+    }
+
+    fn move_cursor(&mut self, now: Moment, holder: SiteId, progress: &Progress, lacks_records: bool, outbox: &Outbox) {
+        let has_lost_rows = progress.has_lost_rows == Some(true);
+        let has_gone_back = lacks_records || has_lost_rows;
+        let is_void = |it: &Cursor| {
+            progress.accepted < it.confirmed
+                || it.gone_back.is_some() != has_gone_back
+                || has_lost_rows && !it.has_lost_rows
+        };
         if self.cursors.get(&holder).is_some_and(is_void) {
             self.cursors.remove(&holder);
         }
         let is_new = !self.cursors.contains_key(&holder);
         let cursor = self.cursors.entry(holder).or_insert_with(|| Cursor::new(&self.context, now, holder));
+        cursor.has_lost_rows = has_lost_rows;
         if has_gone_back {
             cursor.gone_back.get_or_insert((now, now)).1 = now;
         }
@@ -216,13 +249,17 @@ impl Sender {
                         holder = self.context.name(holder),
                         "a holder has lost updates that it had; reseeding it"
                     );
-                    cursor.reseed = Some(Reseed::new(self.term, holder, None, barrier));
+                    let is_after_change = host.replica.context.step().is_none_or(|step| {
+                        step.stage == Stage::Settled && cursor.confirmed > host.replica.state.placing.adopted_at
+                    });
+                    let lack = if is_after_change && !cursor.has_lost_rows { Lack::Streamed } else { Lack::Anything };
+                    cursor.reseed = Some(Reseed::new(self.term, holder, lack, barrier));
                     begun.push(holder);
                 }
             } else if let Some(cut) = cut.filter(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
                 tracing::warn!(holder = self.context.name(holder), "a holder has fallen off the stream; reseeding it");
                 cursor.reseed =
-                    Some(Reseed::new(self.term, holder, Some(cut.since.max(cursor.complete_before)), barrier));
+                    Some(Reseed::new(self.term, holder, Lack::Since(cut.since.max(cursor.complete_before)), barrier));
                 begun.push(holder);
             } else if cursor.sent < cursor.confirmed {
                 cursor.accepted = cursor.accepted.max(cursor.confirmed);
@@ -364,6 +401,7 @@ impl Sender {
         }
         packet.tenure = state.outbox.tenure_of(packet.through);
         packet.stamp = state.outbox.stamp(&self.context, packet.through, packet.tenure);
+        packet.idle = state.outbox.idle_at(packet.through);
         for site in holders {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
             let after = cursor.note_sent(host.now, &packet, bytes, &state.outbox);
@@ -385,6 +423,7 @@ impl Sender {
             schema: host.replica.state.frontier.changes.adopted,
             tenure: None,
             stamp: None,
+            idle: None,
         })
     }
 }

@@ -59,6 +59,7 @@ fn prepared_rows_are_remembered_only_if_their_outcome_will_come() {
             tenure: None,
             stamp: None,
             sent: None,
+            idle: None,
         };
         let mut frontier = Frontier::new(site, placement.rank(site));
         frontier.apply(&placement, &event, &mut Vec::new());

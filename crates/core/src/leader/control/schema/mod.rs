@@ -113,6 +113,7 @@ impl SchemaAgreement {
                     tenure: None,
                     stamp: None,
                     sent: None,
+                    idle: None,
                 });
             }
             _ => {}

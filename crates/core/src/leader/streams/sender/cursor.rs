@@ -58,6 +58,8 @@ pub(super) struct Cursor {
     pub complete_before: Position,
     /// When it first and last said that it lacks records or rows which it has confirmed, if it has said nothing else.
     pub gone_back: Option<(Moment, Moment)>,
+    /// See [`Progress::has_lost_rows`].
+    pub has_lost_rows: bool,
 }
 
 /// As much of the site's marks as any holder waits for.
@@ -98,6 +100,7 @@ impl Cursor {
             reseed: None,
             complete_before: Position::MIN,
             gone_back: None,
+            has_lost_rows: false,
         }
     }
 
