@@ -14,9 +14,19 @@ notices only a changed answer. So two blocks that used a row as a mutex both com
 A call keeps only the position as of which it was given its locks. The replay finds the rows again, and the leader compares them with the locks of
 the transactions that have committed since. It does so as it commits, one transaction at a time, so a run that was made ahead needs no more care.
 
-Memory ends at a change of leader, and after two generations of 16 MB. A plain lock or a table's from before then is refused. A claim must outlast both, so a
-plain lock's commit also deletes the claims that it beats. It peeks for them, which is no read, and so involves no other lane unless there is one.
+Memory ends at a change of leader, and after two generations of 16 MB. A plain lock or a table's from before then is refused. A claim must outlast both, so the
+commit of any other lock also deletes the claims that it beats. For a row's, it looks for them in a way that is validated but involves no other lane unless there is one.
 
-**What is left.** A claim can be made between a plain lock's run ahead and its commit. Only memory then knows of the conflict, as it does of any
-between a claim and a `LOCK TABLE`, and a new leader lets that claimant commit. A forwarded block's plain lock is known only to
-the leader that it goes to ([open](bugs/two_blocks_of_one_site_lock_one_row.md)).
+## Forwarded transactions
+
+Two blocks of one site may commit at two sites, whose leaders know nothing of each other's locks.
+
+| option | why not |
+| --- | --- |
+| Keep plain locks to one member, as claims are | It refuses blocks that work today, and a copy's rows can be locked too. |
+| Judge the locks as the client's leader relays the request | It costs no trip, but a leader that has been replaced still relays, and claims could not be deleted. |
+| **End them at the client's site, in a small transaction of their own** | Chosen. |
+
+A block's locks end there before its COMMIT is sent on. By then its client has done its work, so whoever locks the row afterwards does not overlap with it. If the owner then refuses it, a rival may have lost for nothing.
+Locks that are taken with the COMMIT are known only to the owner, which reports them. They end before the client is answered.
+They count from the site's own present, since the owner's clock may be ahead.

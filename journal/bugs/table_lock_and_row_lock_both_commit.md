@@ -8,7 +8,7 @@
 
 **Fix.** A `DO` counts only if its run has changed the catalog. A table lock from a time of which the leader knows too little is refused.
 
-**Siblings.** A claim that should lose to a table lock still commits if the leader changes between the two commits.
+**Siblings.** [A claim that should lose to a table lock](claim_outlasts_table_lock_across_failover.md), across a change of leader.
 
 **Cost.** A block with `LOCK TABLE` from `EXCLUSIVE` up gets `40001` after a change of leader, unless it changes the schema.
 

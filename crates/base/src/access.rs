@@ -80,6 +80,11 @@ pub trait Access: ClusterView {
         Ok(self.get(key)?.map(|row| row.value))
     }
 
+    /// Whether the site's own row at `key` exists when the transaction commits. Unlike a read, this seldom ties it to that row's lane.
+    fn exists_at_commit(&mut self, key: &[u8]) -> Result<bool, Stop> {
+        Ok(self.get(key)?.is_some())
+    }
+
     /// The keys and values that this node has at one end of `span`, on the terms of [`Self::peek`]. It may leave out the
     /// transaction's own writes.
     fn peek_page(&mut self, _span: &Span, _direction: Direction, _limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
@@ -123,6 +128,17 @@ pub trait Access: ClusterView {
     /// Follows a write of a `key` that stands for several spellings, with how its row spelt it before and after that write.
     /// The feed then gives a delete the spelling from before the transaction, and marks an [`Operation::Respell`].
     fn spell_key(&mut self, _key: Bytes, _old: Option<Bytes>, _new: Option<Bytes>) {}
+
+    /// Follows the check that no other row of `table` has the unique value of this index `entry`, which is its first `length` bytes.
+    /// If the transaction has taken that from another row, the feed may mark an [`Operation::Take`].
+    fn note_unique_entry(&mut self, _table: TableId, _entry: &Bytes, _length: usize) -> Result<(), Stop> {
+        Ok(())
+    }
+
+    /// Whether an updated row of `table` has so given a value to another.
+    fn has_handed_over(&self, _table: TableId) -> bool {
+        false
+    }
 
     /// That of the writes so far, if they will leave receipts.
     fn provenance(&self) -> Option<Provenance> {
@@ -532,6 +548,15 @@ pub enum Operation {
     /// An update that came of a delete and an insert. From format 13 on.
     #[n(4)]
     Replace,
+    /// An update that takes a unique value from a row that the feed has later. This and the next two are from format 13 on.
+    #[n(5)]
+    Take,
+    /// The same, if another update takes a unique value from it.
+    #[n(6)]
+    Exchange,
+    /// A [`Self::Take`] that came of a delete and an insert.
+    #[n(7)]
+    Retake,
 }
 
 impl Operation {
@@ -540,7 +565,7 @@ impl Operation {
 
     /// Its index in [`Self::FEED_ORDER`].
     pub fn place_in_feed(self) -> usize {
-        let kind = if matches!(self, Self::Respell | Self::Replace) { Self::Update } else { self };
+        let kind = if matches!(self, Self::Delete | Self::Insert) { self } else { Self::Update };
         Self::FEED_ORDER.iter().take_while(|&&earlier| earlier != kind).count()
     }
 }

@@ -4,6 +4,7 @@ use tidemark_base::{Access, Format, LockKind, RowLock, Stop};
 use tidemark_sql::Error;
 use tidemark_sql::claims::{self, Claiming, Taken, Upkeep};
 
+use crate::program::Locks;
 use crate::{Call, End, Program, Report};
 
 impl Program {
@@ -75,11 +76,33 @@ pub(crate) fn end_locks(
             && (has_defined || program.calls.iter().any(|it| it.statement.changes_schema()));
         lock.since = program.calls[*call as usize].locked_at.filter(|_| may_refuse && !is_migration);
         lock.holder = program.seed;
-        if lock.kind == LockKind::Plain && !lock.is_of_table() {
-            claims::displace(program.seed, &lock.key, lock.strength, access)?;
-        }
+        displace_claims(lock, access)?;
     }
     Ok(())
+}
+
+/// The `locks` of a transaction that commits at another site count at its client's too, as if it had committed there.
+pub(crate) fn end_forwarded_locks(locks: &[RowLock], access: &mut dyn Access) -> Result<Report, Stop> {
+    Ok(match Error::apart(locks.iter().try_for_each(|lock| displace_claims(lock, access)))? {
+        Ok(()) => {
+            Report { locks: locks.iter().map(|it| (0, it.clone())).collect(), ..Report::new(Vec::new(), End::Done) }
+        }
+        Err(error) => Report::failed(error),
+    })
+}
+
+/// Those of the `locks` that a forwarded program has taken only as it commits.
+#[inline]
+pub(crate) fn untold(program: &Program, locks: &[(u64, RowLock)], access: &dyn Access) -> Option<Box<Locks>> {
+    if locks.is_empty() || access.client_site() == access.site() || access.format() < Format::THIRTEEN {
+        return None;
+    }
+    let untold = locks.iter().filter(|(call, _)| program.calls[*call as usize].locked_at.is_none());
+    Some(Vec::from_iter(untold.map(|(_, it)| it.forwarded()))).filter(|it| !it.is_empty()).map(Locks).map(Box::new)
+}
+
+fn displace_claims(lock: &RowLock, access: &mut dyn Access) -> Result<(), Error> {
+    if matches!(lock.kind, LockKind::Plain | LockKind::Table) { claims::displace(lock, access) } else { Ok(()) }
 }
 
 /// For a program that stays open. If its new answers have taken rows, their claims become the run's only writes.

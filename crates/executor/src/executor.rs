@@ -90,6 +90,9 @@ impl SqlExecutor {
             let end = Error::apart(claim.make(access))?.map_or_else(End::Failed, End::Claimed);
             return Ok(Report::new(Vec::new(), end));
         }
+        if let [Call { input: Input::Locks(locks), .. }] = &program.calls[..] {
+            return crate::claims::end_forwarded_locks(locks, access);
+        }
         let run = self.runs(rights, ANSWER_BYTES_MAX);
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
         if request_id.only_to_fence.is_some() {
@@ -234,7 +237,7 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
         };
         report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
         if matches!(report.end, End::Done) {
-            report.locks = locks;
+            (report.untold_locks, report.locks) = (crate::claims::untold(program, &locks, access), locks);
         }
     }
     Ok(report)

@@ -423,6 +423,14 @@ impl Access for Guard<'_> {
         }
     }
 
+    fn note_unique_entry(&mut self, table: TableId, entry: &Bytes, length: usize) -> Result<(), Stop> {
+        if is_temporary(entry) { Ok(()) } else { in_storage(|| self.inner.note_unique_entry(table, entry, length)) }
+    }
+
+    fn has_handed_over(&self, table: TableId) -> bool {
+        self.inner.has_handed_over(table)
+    }
+
     fn scratch(&mut self) -> &mut Scratch {
         self.inner.scratch()
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
-use tidemark_base::{Position, adapter};
+use tidemark_base::{Position, RowLock, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::claims::{Taken, Upkeep};
 use tidemark_sql::counters::Shown;
@@ -125,6 +125,9 @@ pub struct Call {
     /// Where its answer was computed, if it has locked rows. An earlier release skips this.
     #[n(25)]
     pub locked_at: Option<tidemark_base::Position>,
+    /// What it has locked, if it may be forwarded. Only the session has any use for it.
+    #[cbor(skip)]
+    pub locks: Option<Arc<Vec<RowLock>>>,
     /// Set if its answer need hold no longer, under `tidemark.lookups_may_lapse`. It runs no more. From format 12 on.
     #[n(22)]
     pub has_lapsed: Option<()>,
@@ -225,6 +228,9 @@ pub enum Input {
     /// Writes a replication slot, instead of a statement. Only the node itself makes such a call, from format 12 on.
     #[n(20)]
     Slot(#[n(0)] Box<tidemark_sql::replication::SlotWrite>),
+    /// Ends the locks of a transaction that commits at another site. Only the node itself makes such a call, from format 13 on.
+    #[n(30)]
+    Locks(#[n(0)] Vec<RowLock>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -284,7 +290,10 @@ pub struct Report {
     pub has_notified: Option<()>,
     /// What the calls of a run that is to commit have locked, each with the number of its call.
     #[cbor(skip)]
-    pub locks: Vec<(u64, tidemark_base::RowLock)>,
+    pub locks: Vec<(u64, RowLock)>,
+    /// Those that a forwarded transaction has taken in the run that commits, and of which its client's site has not been told.
+    #[n(30)]
+    pub untold_locks: Option<Box<Locks>>,
     /// Whether the run has written its claims, and nothing else.
     #[cbor(skip)]
     pub has_claimed: bool,
@@ -304,6 +313,10 @@ pub struct Report {
     #[cbor(skip)]
     pub has_failed_at_home: bool,
 }
+
+#[derive(Debug, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Locks(pub Vec<RowLock>);
 
 #[derive(Debug, Encode, Decode)]
 #[cbor(transparent)]
@@ -390,9 +403,9 @@ pub struct Answer {
     /// Set if it has changed the schema, roles or the definition of a temporary table.
     #[n(20)]
     pub has_defined: Option<()>,
-    /// For [`Call::locked_at`]. A run that commits has no use for it.
+    /// Set if it has locked rows: see [`Call::locked_at`] and [`Call::locks`]. A run that commits has no use for them.
     #[n(21)]
-    pub has_locked: Option<()>,
+    pub locks: Option<Vec<RowLock>>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -593,6 +606,7 @@ impl Call {
             delay_micros: 0,
             waited_until: None,
             locked_at: None,
+            locks: None,
             rows_max: None,
             allows_other_columns: false,
             seen: None,
@@ -646,6 +660,7 @@ impl Call {
                 | Input::Findings(_)
                 | Input::Claim(_)
                 | Input::Slot(_)
+                | Input::Locks(_)
                 | Input::Advance(_)
                 | Input::Compilation
                 | Input::FailedCompilation => 0,
@@ -663,6 +678,7 @@ impl Report {
             guesses: None,
             other_destinations: None,
             referral: None,
+            untold_locks: None,
             only_begins_alike: None,
             large_writes: Vec::new(),
             taken: None,

@@ -397,7 +397,9 @@ impl Run<'_> {
             may_be_verbatim: self.is_on_snapshot,
             rows_written: None,
             has_defined: None,
-            has_locked: (may_be_replayed && draws.row_locks.has_any_of(call_number)).then_some(()),
+            locks: may_be_replayed
+                .then(|| draws.row_locks.of_call(call_number, || access.client_site() != access.writing_site()))
+                .flatten(),
             guesses: None,
             taken: draws.claiming.take_taken(),
             locks_rows,
@@ -483,6 +485,7 @@ impl Run<'_> {
                 .and_then(|()| tidemark_sql::temporary::sweep(keys, access))
                 .map(|()| empty_answer()),
             Input::Slot(write) => write.make(access).map(|()| empty_answer()),
+            Input::Locks(_) => Err(errors::internal("locks are ended in a program of their own").into()),
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }

@@ -269,6 +269,9 @@ impl<H: Host> Runner<H> {
                     let submission = Box::pin(self.forward(moving.request(), &mut limit)).await;
                     moving.resume(submission)
                 }
+                State::EndingLocks(ending, request) => {
+                    ending.resume(Box::pin(self.forward(*request, &mut limit)).await)
+                }
                 State::Queueing(queueing) if self.take_free_rows(&queueing) => queueing.resume_without_queue(),
                 State::Queueing(queueing) => match Box::pin(self.queue(&queueing, &mut limit)).await {
                     Ok(outcome) => queueing.resume(outcome, self.host.now()),

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 pub use tidemark_base::Strength;
-use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, TableId, encoding};
+use tidemark_base::{Access, Direction, Fragment, Position, Row, RowLock, Span, TableId, encoding};
 
 use crate::catalog;
 use crate::error::{Result, SqlError, fail, sqlstate};
@@ -216,18 +216,25 @@ pub fn end(claimant: u64, rows: &Taken, access: &mut dyn Access) -> Result {
     if release(claimant, rows, access)? { Ok(()) } else { Err(claim_lost().into()) }
 }
 
-/// For a transaction that commits with a plain lock on `row`: ends the claims that conflict, so that those cannot commit too. Its leader
+/// For a transaction that commits with a `lock` that is no claim: ends the claims that conflict, so that those cannot commit too. Its leader
 /// [remembers](tidemark_base::Verdict::locks) that as well, but a claim may outlast that memory.
-pub fn displace(winner: u64, row: &[u8], strength: Strength, access: &mut dyn Access) -> Result {
-    let key = claim_key(row, access);
-    // A read would tie each transaction that locks a row to the lane of the claims.
-    if access.peek(&key)?.is_none() {
-        return Ok(());
+pub fn displace(lock: &RowLock, access: &mut dyn Access) -> Result {
+    let key = claim_key(&lock.key, access);
+    let claims = match lock.is_of_table() {
+        true => rows_in(Span::prefix(&key), usize::MAX, access)?,
+        // A read would tie each transaction that locks a row to the lane of the claims.
+        false if !access.exists_at_commit(&key)? => return Ok(()),
+        false => Vec::from_iter(access.get(&key)?.map(|row| (key, row))),
+    };
+    for (key, row) in claims {
+        let rows = Taken([(key[Fragment::BYTES + 1..].to_vec().into(), lock.strength)].into());
+        let has_lost = |&(holder, held): &(u64, Strength)| holder != lock.holder && held.excludes(lock.strength);
+        decode(&row)?
+            .into_iter()
+            .filter(has_lost)
+            .try_for_each(|(holder, _)| release(holder, &rows, access).map(drop))?;
     }
-    let rows = Taken([(row.to_vec().into(), strength)].into());
-    let mut losers =
-        holders(&key, access)?.into_iter().filter(|&(holder, held)| holder != winner && held.excludes(strength));
-    losers.try_for_each(|(holder, _)| release(holder, &rows, access).map(drop))
+    Ok(())
 }
 
 /// All that have a claim or a lease.
@@ -297,7 +304,7 @@ fn footprint(key: &ByteVec) -> usize {
 
 pub fn claim_lost() -> SqlError {
     fail(sqlstate::SERIALIZATION_FAILURE, "this transaction has lost its claim on a row")
-        .with_detail("Its node was out of touch with the site's leader for too long, or another has committed with a plain lock on the row.")
+        .with_detail("Its node was out of touch with the site's leader for too long, or another has committed with a lock on the row or its table.")
         .with_hint("Retry the transaction.")
 }
 

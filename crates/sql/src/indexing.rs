@@ -182,7 +182,11 @@ pub fn rival(
 ) -> Result<Option<Bytes>> {
     let Some(length) = entry.unique_bytes else { return Ok(None) };
     let found = first_two(index.entries_in(Span::prefix(&entry.key[..length])), access)?;
-    Ok(found.iter().map(|(key, stored)| table.indexed_row(key, &stored.value)).find(|key| Some(&key[..]) != own_key))
+    let rival = found.iter().map(|(key, it)| table.indexed_row(key, &it.value)).find(|key| Some(&key[..]) != own_key);
+    if rival.is_none() {
+        access.note_unique_entry(table.id, &entry.key, length)?;
+    }
+    Ok(rival)
 }
 
 /// The first two rows of `span`, or all if it has fewer.

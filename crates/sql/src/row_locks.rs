@@ -14,8 +14,11 @@ pub struct RowLocks {
 }
 
 impl RowLocks {
-    pub fn has_any_of(&self, call: u64) -> bool {
-        self.all.last().is_some_and(|(last, _)| *last == call)
+    /// None unless the latest `call` has any. Its claims are listed only if it `is_forwarded`, since they keep it where they are.
+    pub fn of_call(&self, call: u64, is_forwarded: impl FnOnce() -> bool) -> Option<Vec<RowLock>> {
+        let is_forwarded = self.all.last().filter(|(last, _)| *last == call).map(|_| is_forwarded())?;
+        let locks = self.all.iter().rev().take_while(|(of, _)| *of == call).map(|(_, lock)| lock);
+        Some(locks.filter(|lock| is_forwarded || lock.kind != LockKind::Claim).map(RowLock::forwarded).collect())
     }
 
     pub(crate) fn add(&mut self, call: u64, mut key: Bytes, strength: Strength, kind: LockKind) {

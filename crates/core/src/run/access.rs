@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_base::{
     Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fate, Fragment, Keeper, Keys,
     LaneTerms, Mode, OwnerId, PackedPage, Packing, Page, Placement, Position, Provenance, RequestRecord, Row,
-    SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, Trace,
+    SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, Trace,
 };
 
 use super::memo::Scan;
@@ -187,6 +187,15 @@ impl Access for Run<'_> {
         self.spend(units_to_read(value.as_ref().map_or(0, Bytes::len))).map(|()| value)
     }
 
+    fn exists_at_commit(&mut self, key: &[u8]) -> Result<bool, Stop> {
+        // A run with a memo commits only if that still holds. Any other is validated by its reads.
+        let Some(memo) = self.memo.as_mut().filter(|_| self.writes.get(key).is_none()) else {
+            return Ok(self.get(key)?.is_some());
+        };
+        let version = memo.get(key, || self.rows.get(key, self.at)).map_err(|error| self.fail(error))?;
+        self.spend(GET_UNITS).map(|()| version.is_some_and(|it| it.value.is_some()))
+    }
+
     fn peek_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
         let (mut rest, mut rows, mut bytes) = (span.clone(), Vec::new(), 0);
         while !rest.is_empty() && rows.len() < limit && (rows.is_empty() || bytes < self.rows.tuning.sizes.page_bytes) {
@@ -225,6 +234,24 @@ impl Access for Run<'_> {
 
     fn spell_key(&mut self, key: Bytes, old: Option<Bytes>, new: Option<Bytes>) {
         self.writes.spell_key(key, old, new);
+    }
+
+    fn note_unique_entry(&mut self, table: TableId, entry: &Bytes, length: usize) -> Result<(), Stop> {
+        if !self.writes.may_replace || self.discipline == Discipline::Snapshot {
+            return Ok(());
+        }
+        let Some(given_up) = self.writes.first_deleted(&Span::prefix(&entry[..length])) else { return Ok(()) };
+        // Its deletion has read it.
+        let former = self.rows.get(&given_up, self.at).map_err(|error| self.fail(error))?;
+        if let Some(row) = former.and_then(|it| it.value) {
+            self.writes.handovers.add(Fragment { table, ..Fragment::of(entry) }.key(&row), entry.clone());
+        }
+        self.spend(GET_UNITS)
+    }
+
+    fn has_handed_over(&self, table: TableId) -> bool {
+        let is_there = |giver: &Bytes| self.writes.get(giver).flatten().is_some();
+        self.writes.handovers.givers().any(|giver| Fragment::of(giver).table == table && is_there(giver))
     }
 
     fn provenance(&self) -> Option<Provenance> {

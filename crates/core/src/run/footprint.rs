@@ -10,6 +10,7 @@ use tidemark_base::{
 };
 use tidemark_wire::stream::Write;
 
+use super::handovers::Handovers;
 use super::rows::merge_by_key;
 use super::shelf::{Pending, Shelf};
 use crate::context::Context;
@@ -304,6 +305,7 @@ pub(crate) struct WriteSet {
     has_spellings: bool,
     /// Whether a row that is put may have been deleted before, and the feed is to say so.
     pub(super) may_replace: bool,
+    pub(super) handovers: Handovers,
     /// Whether any row may have brought its number from another key.
     pub(super) has_moved_rows: bool,
     /// See [`tidemark_base::Access::allow_restored_row`].
@@ -358,7 +360,10 @@ impl WriteSet {
 
     pub fn memory(&self) -> usize {
         let shelves = self.shelves.iter().map(Shelf::memory).sum::<usize>();
-        self.rows.len() * PENDING_ROW_BYTES + self.bytes - self.shelved_bytes + shelves + self.revocable_memory()
+        self.rows.len() * PENDING_ROW_BYTES + self.bytes - self.shelved_bytes
+            + shelves
+            + self.handovers.memory
+            + self.revocable_memory()
     }
 
     /// The part of [`Self::memory`] that its undo log and its scratch take. The limits on its rows do not bound that.
@@ -486,8 +491,9 @@ impl WriteSet {
     }
 
     /// By fragment, and within each in the order of its change feed, which every copy takes from here.
-    pub fn into_writes(self) -> Vec<Write> {
+    pub fn into_writes(mut self) -> Vec<Write> {
         assert!(self.shelves.is_empty(), "a snapshot's writes are never committed");
+        self.handovers.mark(&mut self.rows);
         let mut writes = Vec::from_iter(self.rows.into_iter().map(|(key, pending)| pending.into_write(key)));
         let fragments = writes.chunk_by_mut(|one, next| Fragment::of(&one.key) == Fragment::of(&next.key));
         for changes in fragments.filter(|writes| has_feed(Fragment::of(&writes[0].key))) {
@@ -502,6 +508,7 @@ impl WriteSet {
 
     /// In key order. Each row's memory is given back as it is passed.
     pub(super) fn take_all_but_schema(&mut self) -> impl Iterator<Item = Write> + use<> {
+        std::mem::take(&mut self.handovers).mark(&mut self.rows);
         let rest = self.rows.split_off(&Fragment::NOTES.span().end);
         self.bytes = self.rows.iter().map(|(key, row)| key.len() + row.value.as_ref().map_or(0, Bytes::len)).sum();
         self.index_entries = 0;
@@ -538,14 +545,14 @@ impl WriteSet {
         let former_spelling = self.has_spellings.then(|| self.rows.get(&key)?.former_spelling.clone()).flatten();
         let is_replaced = self.may_replace
             && has_feed(Fragment::of(&key))
-            && self.rows.get(&key).is_some_and(|it| it.is_replaced || it.value.is_none());
+            && self.rows.get(&key).is_some_and(|it| it.update.is_some() || it.value.is_none());
         // Deleting a row that nobody else ever saw changes nothing.
         let pending = (before.is_some() || value.is_some()).then_some(Pending {
             before,
             number,
             value,
             former_spelling,
-            is_replaced,
+            update: is_replaced.then_some(Operation::Replace),
         });
         if self.revocable.as_ref().is_none_or(|it| it.step.is_none() && it.attempts.is_empty()) {
             self.replace(key, pending);
@@ -646,8 +653,7 @@ impl Pending {
         let operation = match (self.before, &self.value) {
             (None, _) => Operation::Insert,
             (Some(_), Some(_)) if self.former_spelling.is_some() => Operation::Respell,
-            (Some(_), Some(_)) if self.is_replaced => Operation::Replace,
-            (Some(_), Some(_)) => Operation::Update,
+            (Some(_), Some(_)) => self.update.unwrap_or(Operation::Update),
             (Some(_), None) => Operation::Delete,
         };
         let value = self.value.or(self.former_spelling.map(|it| *it)).unwrap_or_default();

@@ -15,6 +15,7 @@ mod changed;
 mod feed;
 mod footprint;
 mod forwarded;
+mod handovers;
 mod holdings;
 mod memo;
 mod memory;

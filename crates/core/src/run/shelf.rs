@@ -17,8 +17,8 @@ pub(super) struct Pending {
     pub value: Option<Bytes>,
     /// How the row spelt its key before this transaction, if it no longer does. An index's entry has none.
     pub former_spelling: Option<Box<Bytes>>,
-    /// See [`tidemark_base::Operation::Replace`].
-    pub is_replaced: bool,
+    /// What the feed is to call it if it is an update, and no plain one.
+    pub update: Option<tidemark_base::Operation>,
 }
 
 /// What stands before an entry's value: its `before`, its `number`, and whether it has a value.

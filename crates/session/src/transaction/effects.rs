@@ -3,6 +3,7 @@
 //! That decides how its answers are checked. Once it has written, its COMMIT replays them all at a leader. Until then nothing will, so
 //! a transaction that has tried to write has what it reads [confirmed](super::Confirming).
 
+use tidemark_base::RowLock;
 use tidemark_executor::{Answer, Report};
 
 use super::Transaction;
@@ -19,10 +20,24 @@ impl Transaction {
     }
 
     /// For `answers` to the unanswered calls, which were computed at this `position`.
-    pub(super) fn note_locks(&mut self, answers: &[Answer], position: tidemark_base::Position) {
+    pub(super) fn note_locks(&mut self, answers: &mut [Answer], position: tidemark_base::Position) {
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
-            call.locked_at = answer.has_locked.map(|()| position);
+            call.locked_at = answer.locks.as_ref().map(|_| position.max(self.route.ran_after.unwrap_or(position)));
+            call.locks = answer.locks.take().zip(self.route.ran_after).map(|(mut locks, since)| {
+                locks.iter_mut().for_each(|lock| (lock.holder, lock.since) = (self.program.seed, Some(since)));
+                locks.into()
+            });
         }
+    }
+
+    /// The locks that its client has been given and has not rolled back, if it may be forwarded.
+    pub(super) fn held_locks(&self) -> Vec<RowLock> {
+        let calls = &self.program.calls;
+        if calls.iter().all(|call| call.locks.is_none()) {
+            return Vec::new();
+        }
+        let in_force = calls[..self.answered].iter().zip(self.program.calls_in_force()).filter(|(_, it)| *it);
+        in_force.filter_map(|(call, _)| call.locks.as_deref()).flatten().cloned().collect()
     }
 
     /// Whether an unanswered call has a `LOCK TABLE` that should keep writers out. None waits for it, so COMMIT must check the reads.

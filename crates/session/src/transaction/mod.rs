@@ -25,6 +25,8 @@
 //! Under a request id, `MovingRequestId` comes before a commit at another site, before an answer here if an earlier attempt went there,
 //! and after another site has given the first attempt's answer.
 //!
+//! One that locks rows and commits at another site passes `EndingLocks`, before that or afterwards.
+//!
 //! The retry of a block that has lost to a conflict begins in `Queueing`: see [`RetryHint`].
 //!
 //! `AtLeader` is the only state in which writes can take effect, and the only way out of it is the outcome that the

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Access, Fragment, Mode, OwnerId, Position, SiteId, Stop, Workload};
+use tidemark_base::{Access, Format, Fragment, Mode, OwnerId, Position, SiteId, Stop, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, Snapshot, Step};
 use tidemark_executor::{End, Report, RequestId, rights_of};
 use tidemark_sql::Error;
@@ -38,6 +38,8 @@ pub struct Route {
     /// Whether one of them has come to a write, which tells whose it is.
     has_come_to_write: bool,
     has_scouted: bool,
+    /// Its own site's present when the unanswered calls were last run or sent. Their locks count from there. From format 13 on.
+    pub(super) ran_after: Option<Position>,
     /// What its connection and its node knew when it began. There is none if the site forwards nothing.
     pub memory: Option<Box<Memory>>,
 }
@@ -94,6 +96,7 @@ impl Transaction {
         if self.route.memory.is_none() {
             return self.run_locally(ending, has_caught_up, attempt);
         }
+        self.route.ran_after = (attempt.view.format() >= Format::THIRTEEN).then(|| attempt.view.position());
         loop {
             let is_block = self.interactive.is_some();
             if is_block && self.route.away.is_some_and(|away| !away.is_rehearsed || ending == Ending::Commit) {

@@ -4,6 +4,7 @@
 mod checking;
 mod confirming;
 mod drawing;
+mod ending_locks;
 mod forwarding;
 mod referring;
 mod window;
@@ -21,6 +22,7 @@ use self::checking::CheckingRequestId;
 pub(super) use self::checking::Findings;
 pub use self::confirming::Confirming;
 pub use self::drawing::Drawing;
+use self::ending_locks::EndingLocks;
 use self::forwarding::AskingOwners;
 use self::referring::{MovingRequestId, Referrals};
 pub use self::window::AwaitingWindow;
@@ -48,6 +50,7 @@ pub enum State {
     AwaitingWindow(Box<AwaitingWindow>),
     AskingOwners(Box<AskingOwners>),
     MovingRequestId(Box<MovingRequestId>),
+    EndingLocks(Box<EndingLocks>, Box<Request>),
     Queueing(Box<Queueing>),
     Refreshing(Box<Refreshing>),
     Drawing(Box<Drawing>),
@@ -114,6 +117,7 @@ struct Execution {
     /// Whether another site has kept its answer under its request id. A repeat may get that, so it can no longer be said to have failed.
     is_recorded_elsewhere: bool,
     referrals: Referrals,
+    has_ended_locks: bool,
 }
 
 struct FinishedRun {
@@ -142,6 +146,7 @@ impl State {
             other_destinations: Vec::new(),
             is_recorded_elsewhere: false,
             referrals: Referrals::default(),
+            has_ended_locks: false,
         };
         if execution.transaction.is_repeating {
             return execution.ask_if_repeat(None);
@@ -452,6 +457,9 @@ impl Execution {
         if self.lacks_referral() {
             return self.refer();
         }
+        if forward_to.is_some() && self.ending == Ending::Commit && !self.has_ended_locks {
+            return self.end_held_locks();
+        }
         let request_id = self.request_id().map(|it| it.referring(self.referring_for_run_at(forward_to)));
         let is_under_way = self.transaction.has_answered();
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
@@ -583,7 +591,7 @@ impl Execution {
         let Report { mut answers, end, last_values, unused_locks, guesses, taken, only_begins_alike, .. } = report;
         let is_unlike_first = self.ends_unlike_first();
         let transaction = &mut *self.transaction;
-        transaction.note_locks(&answers, receipt.position);
+        transaction.note_locks(&mut answers, receipt.position);
         let mut max_lag = transaction.demands.read.freshness.max_lag;
         if let End::Repeat(_, Some(lag_micros)) = end {
             receipt.lag = Duration::from_micros(lag_micros);

@@ -45,7 +45,7 @@ pub use names::{
 pub use new_history::{begin_new_history, table_ids};
 pub use objects::{Namespace, PUBLIC_COMMENT, View};
 pub use publication::{Actions, Publication, Term};
-pub use renewal::{Renewal, Sending, note_write_to_renewed};
+pub use renewal::{Renewal, Sending, note_new_unique_value, note_write_to_renewed};
 pub use sequence::{Block, Counter, Sequence, Series};
 pub use table::{
     Check, Commented, Generation, GivenIds, HOME_COLUMN, Identity, OnCommit, ROW_ID_COLUMN, SYSTEM_COLUMNS, Table,

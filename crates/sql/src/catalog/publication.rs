@@ -159,6 +159,14 @@ impl Publication {
     }
 }
 
+impl Table {
+    /// Whether a delete cannot tell a consumer its whole key.
+    #[inline]
+    pub fn has_generated_key(&self) -> bool {
+        self.key_columns().iter().any(|&at| self.columns[at].generation.is_some())
+    }
+}
+
 impl Catalog<'_> {
     pub fn publication(&mut self, name: &str) -> Result<Option<Publication>> {
         Ok(self.read_row(key(PUBLICATION, name))?.as_ref().map(Publication::of).transpose()?)
@@ -211,6 +219,19 @@ impl Catalog<'_> {
             false => "Commit the primary key first.",
         };
         Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into())
+    }
+
+    /// For a row that is about to lose its key, in a `table` that [has a generated one](Table::has_generated_key).
+    #[cold]
+    pub fn require_nameable_deletes(&mut self, table: &Table) -> Result {
+        if !self.publishes(table, Actions::DELETE)? {
+            return Ok(());
+        }
+        let name = own_name(&table.name);
+        let message = format!("cannot delete from table \"{name}\", or change its keys, because it publishes deletes");
+        let error = fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail("Its primary key has a generated column, and those are not sent.");
+        Err(error.with_hint("Drop the column's expression, or do not publish the table's deletes.").into())
     }
 
     /// It differs in a cluster that has been restored from this one's backup.

@@ -33,6 +33,9 @@ pub struct Renewal {
     /// Whether a row may have been stored under other bytes before. Unless so, a later delete is also made in the former storage.
     #[cbor(n(5), default)]
     pub changes_stored_keys: bool,
+    /// Whether a row may have a unique value that another had.
+    #[cbor(n(6), default)]
+    pub moves_unique_values: bool,
 }
 
 /// How the rows with which a storage begins are sent.
@@ -42,6 +45,8 @@ pub enum Sending {
     Updates,
     /// Each as a delete and an insert, which suits a consumer whether it has the row or not.
     Replacements,
+    /// The same, but all the deletes come first, so that no row takes a unique value that another still has.
+    Exchanges,
     /// A `TRUNCATE` and inserts. A subscriber refuses that for a table that a foreign key refers to.
     Reload,
 }
@@ -57,6 +62,7 @@ impl Renewal {
             has_inserts: true,
             has_deletes: true,
             changes_stored_keys: true,
+            moves_unique_values: true,
         }
     }
 
@@ -68,14 +74,17 @@ impl Renewal {
         let owes_deletes = self.has_deletes && actions.has(Actions::DELETE);
         let can_name_rows = has_key && !self.changes_keys && !owes_deletes;
         let can_reload = actions.has(Actions::TRUNCATE) && actions.has(Actions::INSERT);
+        let can_delete = actions.has(Actions::DELETE) && !table.has_generated_key();
         if self.is_truncation {
             Some(Sending::Reload)
         } else if !owes_updates && !owes_inserts && !owes_deletes {
             let is_of_use = (self.changes_values || self.has_deletes) && can_reload && table.referenced_by.is_empty();
             Some(if is_of_use { Sending::Reload } else { Sending::Nothing })
+        } else if can_name_rows && self.moves_unique_values && can_delete && actions.has(Actions::INSERT) {
+            Some(Sending::Exchanges)
         } else if can_name_rows && !owes_inserts {
             Some(Sending::Updates)
-        } else if can_name_rows && actions.has(Actions::DELETE) {
+        } else if can_name_rows && can_delete {
             Some(Sending::Replacements)
         } else if can_name_rows && (owes_updates || !self.changes_values) {
             // A reload would erase the rows that a consumer has kept since their deletion.
@@ -93,6 +102,7 @@ impl Renewal {
             has_inserts: self.has_inserts || other.has_inserts,
             has_deletes: self.has_deletes || other.has_deletes,
             changes_stored_keys: self.changes_stored_keys || other.changes_stored_keys,
+            moves_unique_values: self.moves_unique_values || other.moves_unique_values,
         }
     }
 }
@@ -145,6 +155,15 @@ pub fn note_write_to_renewed(table: &Table, key: &[u8], is_put: bool, access: &m
     let (has_inserts, has_deletes) = (is_put && !is_update, !is_put);
     let more = Renewal { changes_values: is_update, has_inserts, has_deletes, ..Renewal::default() };
     Catalog::new(access).note_renewal(table, table, more)
+}
+
+/// For a row that an update takes a unique value from, in a table whose storage this transaction has made.
+#[cold]
+pub fn note_new_unique_value(table: &Table, access: &mut dyn Access) -> Result {
+    if renewal_so_far(table, access)?.is_none() {
+        return Ok(());
+    }
+    Catalog::new(access).note_renewal(table, table, Renewal { moves_unique_values: true, ..Renewal::default() })
 }
 
 fn renewal_so_far(table: &Table, access: &mut dyn Access) -> Checked<Option<(u32, Renewal)>> {

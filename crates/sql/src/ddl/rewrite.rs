@@ -74,7 +74,14 @@ fn renewal(old: &Table, new: &Table, computed: &[(usize, &str)], catalog: &mut C
     let moves = may_move && sum_of_keys(old, key, catalog)? != sum_of_keys(new, key, catalog)?;
     let changes_keys = moves || !has_same_key || key.is_empty();
     let changes_stored_keys = may_move || old.key != new.key;
-    Ok(Renewal { changes_values: changes_values || moves, changes_keys, changes_stored_keys, ..Renewal::default() })
+    let is_unique = |&at: &usize| new.indexes.iter().any(|index| index.is_unique() && index.uses(at));
+    let mut unique = Vec::from_iter((0..old.columns.len()).filter(|&at| is_unique(&at) && is_changed(at)));
+    let may_move_values = !unique.is_empty() && !changes_keys;
+    unique.extend(key);
+    let moves_unique_values = catalog.access.has_handed_over(old.id)
+        || may_move_values && sum_of_keys(old, &unique, catalog)? != sum_of_keys(new, &unique, catalog)?;
+    let changes_values = changes_values || moves;
+    Ok(Renewal { changes_values, changes_keys, changes_stored_keys, moves_unique_values, ..Renewal::default() })
 }
 
 /// A digest of the rows' owners and of the texts in their columns `key`, in any order.
@@ -90,8 +97,10 @@ fn sum_of_keys(table: &Table, key: &[usize], catalog: &mut Catalog) -> Result<u1
                 let mut digest = Context::new(&SHA256);
                 for &at in table.key[..1].iter().chain(key) {
                     text.clear();
-                    wire::write_text(&row[at], &mut text);
-                    text.push(0);
+                    if !row[at].is_null() {
+                        wire::write_text(&row[at], &mut text);
+                    }
+                    text.extend([0, u8::from(row[at].is_null())]);
                     digest.update(&text);
                 }
                 let first = *digest.finish().as_ref().first_chunk().expect("a digest has 32 bytes");

@@ -151,6 +151,7 @@ impl Decoder {
         self.writer.now = now;
         while out.len() < OUTPUT_BYTES_MAX {
             if let Some(open) = &mut self.open {
+                open.sources.iter().for_each(|&at| self.sources[at].go_back_if_due());
                 if open.sources.iter().any(|&at| self.sources[at].must_read()) {
                     return Ok(Need::Refill);
                 }
@@ -161,8 +162,10 @@ impl Decoder {
                 };
                 if let Some((_, at)) = open.sources.iter().filter_map(place).min() {
                     let source = &mut self.sources[at];
-                    let change = source.changes.pop_front().expect("it has just been seen");
-                    self.writer.change(&mut open.transaction, &source.followed, &change, placement, out)?;
+                    let (change, pass) = source.pop();
+                    if self.writer.change(&mut open.transaction, &source.followed, (&change, pass), placement, out)? {
+                        source.put_off(change);
+                    }
                     continue;
                 }
             } else if self.sources.iter().any(Source::must_read) {

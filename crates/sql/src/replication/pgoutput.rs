@@ -8,6 +8,7 @@ use tidemark_base::{Change, Fragment, Operation, Placement, Position};
 use tidemark_value::{CastContext, Form, Timestamp, Type, Value, wire};
 
 use super::selection::Followed;
+use super::source::Pass;
 use super::{Lsn, cannot_go_on};
 use crate::catalog::{Actions, Sending, Table, TableColumn, split_name};
 use crate::error::Checked;
@@ -20,8 +21,9 @@ const FIRST_TRANSACTION_ID: u32 = 3;
 
 pub(super) struct Transaction {
     position: Position,
-    /// That of its next change.
-    next: Lsn,
+    first: Lsn,
+    /// How many numbers it has used. Each change has two, for its messages.
+    used: u64,
     pub commit: Lsn,
     /// False if the consumer has it already, and it is only counted.
     is_wanted: bool,
@@ -40,7 +42,13 @@ pub(super) struct Writer {
 
 impl Transaction {
     pub fn new(position: Position, first: Lsn, commit: Lsn, is_wanted: bool) -> Self {
-        Self { position, next: first, commit, is_wanted, has_begun: false }
+        Self { position, first, used: 0, commit, is_wanted, has_begun: false }
+    }
+
+    /// The number that comes so many after the last one that it has used.
+    fn next(&self, skipped: u64) -> Lsn {
+        let place = self.used + skipped;
+        if place.is_multiple_of(2) { self.first.after(place / 2) } else { self.first.after(place / 2).beside() }
     }
 
     fn time(&self) -> i64 {
@@ -49,28 +57,39 @@ impl Transaction {
 }
 
 impl Writer {
+    /// Returns whether the change has a part that is put off. It must then come again, in the second `pass`.
     pub fn change(
         &mut self,
         transaction: &mut Transaction,
         followed: &Followed,
-        change: &Change,
+        (change, pass): (&Change, Pass),
         placement: &Placement,
         out: &mut Vec<u8>,
-    ) -> Checked<()> {
+    ) -> Checked<bool> {
         let actions = followed.actions_at(change.position).filter(|_| transaction.is_wanted).unwrap_or(Actions::NONE);
-        let kinds = kinds_of(change, followed, actions);
-        let (table, mut lsn) = (followed.table_at(change.position), transaction.next);
+        let (at_once, put_off) = kinds_of(change, followed, actions);
+        let (kinds, numbers) = match (pass, put_off.is_empty()) {
+            (Pass::First, is_whole) => (at_once, 1 + u64::from(is_whole)),
+            (Pass::Second, is_whole) => (put_off, u64::from(!is_whole)),
+        };
+        let table = followed.table_at(change.position);
         let mut kinds = kinds.iter().filter(|&&kind| actions.has(kind)).peekable();
-        if kinds.peek().is_some() {
+        if let Some(&&first) = kinds.peek() {
+            if first == Actions::DELETE && table.has_generated_key() {
+                return Err(cannot_go_on(format_args!(
+                    "a row of table {} was deleted, and its key is generated",
+                    table.name
+                )));
+            }
             decode(followed, table, change, placement, &mut self.row)?;
             let is_whole = change.operation != Operation::Delete;
             wire::require_printable(columns(table).filter(|_| is_whole).map(|(at, _)| &self.row[at]))?;
             self.begin(transaction, out);
             self.describe(table, out);
         }
-        for &kind in kinds {
+        for (place, &kind) in (0..).zip(kinds) {
             let is_delete = kind == Actions::DELETE;
-            data(out, lsn, self.now, |out| {
+            data(out, transaction.next(place), self.now, |out| {
                 out.put_u8(match kind {
                     Actions::INSERT => b'I',
                     Actions::UPDATE => b'U',
@@ -86,10 +105,9 @@ impl Writer {
                     }
                 }
             });
-            lsn = lsn.beside();
         }
-        transaction.next = transaction.next.after(1);
-        Ok(())
+        transaction.used += numbers;
+        Ok(pass == Pass::First && !put_off.is_empty())
     }
 
     /// For the `storages` that the transaction has put others in the place of.
@@ -108,19 +126,19 @@ impl Writer {
         if transaction.is_wanted && !truncated.is_empty() {
             self.begin(transaction, out);
             truncated.iter().for_each(|table| self.describe(table, out));
-            data(out, transaction.next, self.now, |out| {
+            data(out, transaction.next(0), self.now, |out| {
                 out.put_u8(b'T');
                 out.put_u32(truncated.len() as u32);
                 out.put_u8(0);
                 truncated.iter().for_each(|table| out.put_u32(table_oid(table)));
             });
         }
-        transaction.next = transaction.next.after(1);
+        transaction.used += 2;
         Ok(())
     }
 
     pub fn commit(&self, transaction: Transaction, end: Lsn, out: &mut Vec<u8>) {
-        debug_assert_eq!(transaction.next, transaction.commit, "a transaction has as many changes as were counted");
+        debug_assert_eq!(transaction.next(0), transaction.commit, "a transaction has as many changes as were counted");
         if transaction.has_begun {
             data(out, end, self.now, |out| {
                 out.put_slice(b"C\0");
@@ -133,7 +151,7 @@ impl Writer {
 
     fn begin(&self, transaction: &mut Transaction, out: &mut Vec<u8>) {
         if !std::mem::replace(&mut transaction.has_begun, true) {
-            data(out, transaction.next, self.now, |out| {
+            data(out, transaction.next(0), self.now, |out| {
                 out.put_u8(b'B');
                 out.put_u64(transaction.commit.0);
                 out.put_i64(transaction.time());
@@ -159,22 +177,29 @@ impl Writer {
     }
 }
 
-/// What stands for `change`, as far as each is among the `actions` that are published.
-fn kinds_of(change: &Change, followed: &Followed, actions: Actions) -> &'static [Actions] {
+/// What stands for `change`, as far as each is among the `actions` that are published. The second part waits until the transaction's other
+/// changes of its kind have freed their unique values.
+fn kinds_of(change: &Change, followed: &Followed, actions: Actions) -> (&'static [Actions], &'static [Actions]) {
+    use Operation::{Delete, Exchange, Insert, Replace, Respell, Retake, Take, Update};
     let beginning = followed.beginning.filter(|(at, _)| *at == change.position).and_then(|(_, sending)| sending);
-    let is_sent_again = followed.ended_at == Some(change.position)
-        && matches!(followed.ending, Some(Sending::Updates | Sending::Replacements));
+    let ending = followed.ending.filter(|_| followed.ended_at == Some(change.position));
+    let can_update = actions.has(Actions::UPDATE) && actions.has(Actions::INSERT);
+    let can_exchange =
+        || can_update && actions.has(Actions::DELETE) && !followed.table_at(change.position).has_generated_key();
     match (change.operation, beginning) {
-        (_, Some(Sending::Nothing)) => &[],
-        (_, Some(Sending::Updates)) => &[Actions::UPDATE],
-        (_, Some(Sending::Replacements)) => &[Actions::DELETE, Actions::INSERT],
-        (Operation::Insert, _) => &[Actions::INSERT],
-        (Operation::Delete, _) => &[Actions::DELETE],
-        (Operation::Replace, _) if !(actions.has(Actions::UPDATE) && actions.has(Actions::INSERT)) => {
-            &[Actions::DELETE, Actions::INSERT]
-        }
-        _ if is_sent_again => &[],
-        (Operation::Update | Operation::Respell | Operation::Replace, _) => &[Actions::UPDATE],
+        (Delete, None | Some(Sending::Reload)) => (&[Actions::DELETE], &[]),
+        _ if ending == Some(Sending::Exchanges) => (&[], &[]),
+        (_, Some(Sending::Nothing)) => (&[], &[]),
+        (_, Some(Sending::Updates)) => (&[Actions::UPDATE], &[]),
+        (_, Some(Sending::Replacements)) => (&[Actions::DELETE, Actions::INSERT], &[]),
+        (_, Some(Sending::Exchanges)) => (&[Actions::DELETE], &[Actions::INSERT]),
+        (Insert, _) => (&[Actions::INSERT], &[]),
+        (Replace, _) if !can_update => (&[Actions::DELETE, Actions::INSERT], &[]),
+        (Retake, _) if !can_update => (&[Actions::DELETE], &[Actions::INSERT]),
+        _ if matches!(ending, Some(Sending::Updates | Sending::Replacements)) => (&[], &[]),
+        (Update | Respell | Replace, _) => (&[Actions::UPDATE], &[]),
+        (Exchange | Retake, _) if can_exchange() => (&[Actions::DELETE], &[Actions::INSERT]),
+        (Take | Exchange | Retake, _) => (&[], &[Actions::UPDATE]),
     }
 }
 
@@ -260,10 +285,8 @@ fn decode(
     let is_known = match change.operation {
         Operation::Insert => true,
         Operation::Respell => false,
-        Operation::Update | Operation::Replace => {
-            table.later_key().is_none() || Some(change.position) > table.key_added_at.max(built_at)
-        }
         Operation::Delete => !spelling::is_kept(table) || spelling::decode(table, &change.value, row)?,
+        _ => table.later_key().is_none() || Some(change.position) > table.key_added_at.max(built_at),
     };
     if !is_known {
         return Err(unknown_row("and its key was then another, or was spelt otherwise"));

@@ -9,6 +9,9 @@ use super::cannot_go_on;
 use super::selection::Followed;
 use crate::error::Result;
 
+/// Changes that are put off are kept in memory up to this much, and otherwise read again.
+const PUT_OFF_BYTES_MAX: usize = 256 << 10;
+
 pub(super) struct Source {
     pub followed: Arc<Followed>,
     pub fragment: Fragment,
@@ -18,6 +21,23 @@ pub(super) struct Source {
     pub next: (u64, Position),
     /// Unless all has been read for now: how many more changes the transaction at `next` has.
     pub rest: Option<u64>,
+    put_off: Option<PutOff>,
+    /// The changes up to this `seq` have had their first pass.
+    passed: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pass {
+    First,
+    Second,
+}
+
+/// Changes of one transaction and one kind, of which a part is sent only after all the others.
+struct PutOff {
+    first_seq: u64,
+    kind: (Position, usize),
+    changes: Vec<Change>,
+    bytes: usize,
 }
 
 pub(super) struct Page {
@@ -30,7 +50,7 @@ impl Source {
     pub fn new(followed: Arc<Followed>, fragment: Fragment, after: Position, seq: u64) -> Self {
         let from = followed.terms.iter().map(|term| term.from).min().unwrap_or_default();
         let next = if from > after { (0, from) } else { (seq, after) };
-        Self { followed, fragment, changes: VecDeque::new(), next, rest: Some(0) }
+        Self { followed, fragment, changes: VecDeque::new(), next, rest: Some(0), put_off: None, passed: 0 }
     }
 
     pub fn read(&self, limit: usize, access: &mut dyn Access) -> Result<Page> {
@@ -66,6 +86,32 @@ impl Source {
         self.changes.extend(changes.into_iter().filter(|change| is_counted(change.position)));
     }
 
+    /// There must be one.
+    pub fn pop(&mut self) -> (Change, Pass) {
+        let change = self.changes.pop_front().expect("it has just been seen");
+        let pass = if change.seq <= self.passed { Pass::Second } else { Pass::First };
+        self.passed = self.passed.max(change.seq);
+        (change, pass)
+    }
+
+    pub fn put_off(&mut self, change: Change) {
+        let (first_seq, kind) = (change.seq, kind_of(&change));
+        let put_off = self.put_off.get_or_insert(PutOff { first_seq, kind, changes: Vec::new(), bytes: 0 });
+        put_off.bytes += size_of::<Change>() + change.key.len() + change.value.len();
+        put_off.changes.extend((put_off.bytes <= PUT_OFF_BYTES_MAX).then_some(change));
+    }
+
+    /// Goes back to the changes that were put off, once no other of their kind is left.
+    pub fn go_back_if_due(&mut self) {
+        let (is_unread, next_kind) = (self.must_read(), self.changes.front().map(kind_of));
+        let Some(put_off) = self.put_off.take_if(|it| !is_unread && Some(it.kind) != next_kind) else { return };
+        if put_off.bytes <= PUT_OFF_BYTES_MAX {
+            put_off.changes.into_iter().rev().for_each(|change| self.changes.push_front(change));
+        } else {
+            (self.changes, self.next, self.rest) = (VecDeque::new(), (put_off.first_seq - 1, put_off.kind.0), Some(0));
+        }
+    }
+
     pub fn must_read(&self) -> bool {
         self.changes.is_empty() && self.rest.is_some()
     }
@@ -79,4 +125,8 @@ impl Source {
         let unread = self.rest.filter(|_| self.next.1 == position).unwrap_or(0);
         self.changes.partition_point(|change| change.position <= position) as u64 + unread
     }
+}
+
+fn kind_of(change: &Change) -> (Position, usize) {
+    (change.position, change.operation.place_in_feed())
 }

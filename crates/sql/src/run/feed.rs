@@ -206,8 +206,8 @@ impl<'run> Machine<'run> {
         let mut row = vec![Value::Null; table.columns.len()];
         let (operation, deleted) = match change.operation {
             Operation::Insert => ("insert", false),
-            Operation::Update | Operation::Respell | Operation::Replace => ("update", false),
             Operation::Delete => ("delete", true),
+            _ => ("update", false),
         };
         table.decode_key(&change.key, self.access.placement(), &mut row)?;
         for (at, _) in padded_keys(table) {
@@ -217,7 +217,7 @@ impl<'run> Machine<'run> {
             let spelt = if deleted { Some(change.value.clone()) } else { spelling::of(table, Some(&change.value))? };
             if change.operation == Operation::Respell
                 || !spelling::decode(table, &spelt.unwrap_or_default(), &mut row)?
-                || matches!(change.operation, Operation::Update | Operation::Replace)
+                || !matches!(change.operation, Operation::Insert | Operation::Delete)
                     && self.precedes_later_key(table, change)?
             {
                 let message =

@@ -5,7 +5,7 @@ use tidemark_base::Fragment;
 
 use super::scan::refused;
 use super::{Machine, describe_entry, index_entry};
-use crate::catalog::IndexEntry;
+use crate::catalog::{IndexEntry, note_new_unique_value};
 use crate::error::Result;
 use crate::plan::{Arbiters, Write};
 use crate::{indexing, validation};
@@ -35,6 +35,10 @@ impl Machine<'_> {
     }
 
     pub fn remove_entries(&mut self, write: &Write, entries: Entries) -> Result {
+        if write.table.is_new() && write.kind.change().is_some() && entries.iter().any(|it| it.1.unique_bytes.is_some())
+        {
+            note_new_unique_value(&write.table, self.access)?;
+        }
         for (at, entry) in entries {
             if entry.fits() {
                 self.delete_entry(entry.key)?;

@@ -16,7 +16,7 @@ use tidemark_base::{Direction, PackedPage, Packing, Row, Span, Summary};
 use super::locked_rows::note_write;
 use super::scan::refusal;
 use super::{Held, Machine};
-use crate::catalog::Table;
+use crate::catalog::{Catalog, Table};
 use crate::error::Result;
 use crate::spelling;
 
@@ -247,6 +247,9 @@ impl Machine<'_> {
     pub fn delete_row(&mut self, table: &Table, key: Bytes) -> Result {
         if self.has_counters {
             self.require_no_offset(Some(&key))?;
+        }
+        if table.has_generated_key() && !self.is_restoring() {
+            Catalog::new(self.access).require_nameable_deletes(table)?;
         }
         self.prepare_write(&key, false)?;
         spelling::write_row(table, key, None, None, self.access).map(drop)

@@ -99,7 +99,10 @@ impl Execution {
                 }
                 _ => {}
             }
-            return self.conclude_from(site, run);
+            return match run.report.untold_locks.take() {
+                Some(locks) => self.end_locks(locks.0, Some(run)),
+                None => self.conclude_from(site, run),
+            };
         }
         // It has gone there for its claims, and goes on with a snapshot that has the rows as it was given them.
         if self.ending == Ending::StayOpen {
