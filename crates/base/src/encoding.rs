@@ -38,6 +38,8 @@ const SCRATCH_BYTES: usize = 64 << 10;
 const ITEM_BYTES: usize = 32;
 /// A map's value may be another tree, and a tree takes a whole node for its first element.
 const MAP_ENTRY_BYTES: usize = 384;
+/// An entry of a map from a table and an owner to some sites or positions. A large placement has very many once a site is lost.
+const PART_BYTES: usize = 80;
 
 thread_local! {
     static SCRATCH: Cell<Box<[u8]>> = Cell::new(vec![0; SCRATCH_BYTES].into());
@@ -142,6 +144,10 @@ pub fn memory_to_decode(bytes: &[u8]) -> Result<usize, Error> {
         // An array or a map is only a head, and its elements are the items that follow.
         let entries = match decoder.datatype()? {
             Type::Array => decoder.array().map(|_| 0)?,
+            Type::Map if let Some((rest, bytes)) = after_parts(decoder.clone()) => {
+                (decoder, memory) = (rest, memory.saturating_add(bytes));
+                0
+            }
             Type::Map => decoder.map()?.and_then(|length| usize::try_from(length).ok()).unwrap_or(usize::MAX),
             Type::ArrayIndef | Type::MapIndef | Type::Tag => {
                 return Err(Error::message("no release writes such an item"));
@@ -151,6 +157,27 @@ pub fn memory_to_decode(bytes: &[u8]) -> Result<usize, Error> {
         memory = memory.saturating_add(entries.saturating_mul(MAP_ENTRY_BYTES)).saturating_add(ITEM_BYTES);
     }
     Ok(memory)
+}
+
+/// Passes a long map whose entries all have the shapes of [parts](PART_BYTES), and returns their memory.
+fn after_parts(mut decoder: Decoder) -> Option<(Decoder, usize)> {
+    /// A short one takes a whole node.
+    const ENTRIES_MIN: u64 = 64;
+    type Cut = ([(u64, u64, u64); 2], bool, bool);
+    let mut memory = 0;
+    for _ in 0..decoder.map().ok()?.filter(|&entries| entries >= ENTRIES_MIN)? {
+        decoder.decode::<(u16, u16)>().ok()?;
+        memory += PART_BYTES;
+        if decoder.probe().decode::<Cut>().is_ok() {
+            decoder.skip().ok()?;
+            continue;
+        }
+        for _ in 0..decoder.array().ok()?? {
+            decoder.u16().ok()?;
+            memory += 2 * size_of::<u16>();
+        }
+    }
+    Some((decoder, memory))
 }
 
 /// A byte string that is being decoded.
@@ -236,6 +263,17 @@ mod tests {
         let source = Bytes::from(encode(&Row("value".into())));
         let is_shared = |Row(value)| value == "value" && source.as_ptr_range().contains(&value.as_ptr());
         assert!(is_shared(decode_sharing(&source).unwrap()) && !is_shared(decode(&source).unwrap()));
+    }
+
+    #[test]
+    fn a_long_map_weighs_little_only_if_it_has_nothing_but_parts() {
+        let lists = |last: u32| (0..1000u16).map(move |it| ((it, 7u16), vec![1, if it < 999 { 2 } else { last }]));
+        let weight = |last| memory_to_decode(&encode(&std::collections::BTreeMap::from_iter(lists(last)))).unwrap();
+        assert_eq!(weight(2), ITEM_BYTES + 1000 * (PART_BYTES + 8));
+        assert_eq!(weight(1 << 16), ITEM_BYTES + 1000 * (MAP_ENTRY_BYTES + 6 * ITEM_BYTES));
+        let cut = ([crate::Position::MAX; 2], true, false);
+        let cuts = std::collections::BTreeMap::from_iter(lists(0).map(|(part, _)| (part, cut)));
+        assert_eq!(memory_to_decode(&encode(&cuts)).unwrap(), ITEM_BYTES + 1000 * PART_BYTES);
     }
 
     #[test]

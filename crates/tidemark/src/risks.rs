@@ -1,16 +1,12 @@
 //! The unsafe choices that a command makes only when it is told to. What a cluster has already is never refused, so that it can always
 //! be started, and its certificates renewed.
 
-use std::collections::BTreeSet;
-
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use clap::ValueEnum;
 use tidemark_plan::Cluster;
 
 /// Below this, the floors of a node's limits add up to more than its budget.
 const MEMORY_MIB_MIN: u64 = 1280;
-/// A lost site's retirement names each of these several times in one message, and other sites take only so heavy a one.
-const WRITTEN_PARTS_MAX: usize = 100_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Risk {
@@ -51,14 +47,6 @@ impl AcceptedRisks {
 
     /// `earlier` is the file that the cluster has had until now.
     pub fn check_file(&self, wanted: &Cluster, earlier: Option<&Cluster>) -> anyhow::Result<()> {
-        if let Some((parts, site)) = busiest_writer(wanted)
-            && parts > WRITTEN_PARTS_MAX.max(earlier.and_then(busiest_writer).map_or(0, |it| it.0))
-        {
-            bail!(
-                "{site} could never be retired if it were lost: the listed tables, times the owners whose rows it writes, come to \
-                 {parts}, and the limit is {WRITTEN_PARTS_MAX}. List fewer tables, or make it a member of fewer groups"
-            );
-        }
         match exposed_bucket(wanted).filter(|&url| earlier.and_then(exposed_bucket) != Some(url)) {
             Some(url) => self.demand(
                 Risk::UnencryptedBackup,
@@ -75,14 +63,6 @@ impl AcceptedRisks {
         ensure!(self.risks.contains(&risk), "{objection}. To do without, pass --accept-risk {}", name.get_name());
         Ok(())
     }
-}
-
-/// The most pairs of a table and an owner that one site writes, and that site. The tables that are not listed count as one.
-fn busiest_writer(cluster: &Cluster) -> Option<(usize, &str)> {
-    let tables = 1 + BTreeSet::from_iter(cluster.copies.keys().chain(cluster.report_copies.keys())).len();
-    let others = Vec::from_iter(cluster.groups.values().flatten().chain(cluster.heirs.values()));
-    let owners = |site: &String| 1 + others.iter().filter(|&&writer| writer == site).count();
-    cluster.sites.iter().map(|site| (tables * owners(&site.name), site.name.as_str())).max()
 }
 
 fn exposed_bucket(cluster: &Cluster) -> Option<&str> {

@@ -6,10 +6,9 @@ Promise: docs/lost-port.md: `retire` "can be run again", and needs only half the
 Cause: each proposal of the retirement has whole plans, and `Loss` (crates/base/src/placement/retiring.rs) has entries for each table and
   owner. `check_weight` (crates/base/src/encoding.rs) takes it for a dishonest message: "its ... bytes have too many items". The
   receiver drops the connection, and the proposer sends it again. Nothing compares a placement with that bound when it is made.
-Right outcome: the port is retired, as in the control with two groups. Or else the file is refused at the start.
+Right outcome: the port is retired, as in the control with two groups.
 """
 
-import subprocess
 from pathlib import Path
 
 from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
@@ -24,19 +23,14 @@ def retire(groups):
         connection = connect(sites["A"])
         sql(connection, "SET statement_timeout = '30s'; CREATE TABLE t0 (owner text, id int, PRIMARY KEY (owner, id))")
         tidemark(folder, "fault", "kill", "B").check_returncode()
-        done = tidemark(folder, "retire", "B", "--heir", "C", "--yes", "--lost", "--accept", "--timeout", "75")
+        done = tidemark(folder, "retire", "B", "--heir", "C", "--yes", "--lost", "--accept", "--timeout", "240")
         dropped = sum(log.read_text().count("too many items") for log in Path(folder, "logs").iterdir())
         return done.returncode, dropped, attempt(connection, "INSERT INTO t0 VALUES ('G0', 1)"), done.stderr.splitlines()[-1]
 
 
 if (control := retire(2))[:3] != (0, 0, 1):
     not_staged(f"the control got {control}")
-try:
-    code, dropped, write, said = retire(150)
-except subprocess.CalledProcessError as error:
-    if "could never be retired" not in error.stderr:
-        raise
-    verdict(False, "the file is refused at the start")
+code, dropped, write, said = retire(150)
 if code and not dropped:
     not_staged(f"it failed for another reason: {said}")
 verdict(code != 0, f"retire exits with {code}, {dropped} connections were dropped, and a write to a group gets {write}. {said}")

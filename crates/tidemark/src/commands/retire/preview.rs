@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::{
-    Formats, Heirs, LayoutId, OwnerId, PartSet, PlacementSpec, Remains, RetirementStep, Stage, encoding,
+    Formats, Heirs, LayoutId, OwnerId, PartSet, PlacementSpec, Plan, PlanSpec, Remains, RetirementStep, Stage, encoding,
 };
 
 use super::job::{Job, Outlook};
@@ -80,12 +80,7 @@ impl Job {
                 let heirs = present().map(|(_, site, heir)| (site.clone(), heir.clone())).collect();
                 let sealed = placement.after_losing(&heirs, &remains(outlook, spec).await?).outrun_by_backup(&outrun);
                 let gathered = sealed.with_stream_ends(&remains(outlook, &sealed).await?);
-                // A change has the plans before and after it, and that of its sequel.
-                ensure!(
-                    encoding::check_weight(&encoding::encode(&[&gathered; 3])).is_ok(),
-                    "the other sites would refuse the gathering as too large, since {sites} wrote so many listed tables for so \
-                     many owners"
-                );
+                require_light(&standing.in_force, &gathered, &sites)?;
                 gathered
             }
             Some(RetirementStep::Gather) => {
@@ -166,4 +161,14 @@ async fn remains(Outlook { standing, present, .. }: &Outlook, sealed: &Placement
         remains.survivors.insert(site, survivor);
     }
     Ok(remains)
+}
+
+/// A change has the plans before and after it, and that of its sequel.
+fn require_light(in_force: &Plan, gathered: &PlacementSpec, sites: &str) -> anyhow::Result<()> {
+    let plan = PlanSpec::of(&in_force.with_placement(in_force.placement.followed_by(gathered.clone()), in_force));
+    ensure!(
+        encoding::check_weight(&encoding::encode(&[&plan; 3])).is_ok(),
+        "the other sites would refuse the gathering as too large, since {sites} wrote so many listed tables for so many owners"
+    );
+    Ok(())
 }
