@@ -49,7 +49,7 @@ fn restore_with(more: &[(&str, &str)]) -> Cluster {
     let cluster = Cluster::start("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[retired]\nC = 'A'\n", "");
     let saved = cluster.path("saved");
     fs::create_dir(&saved).unwrap();
-    for file in fs::read_dir(fixture("a4fe59d")).unwrap().map(Result::unwrap) {
+    for file in fs::read_dir(fixture(&cluster, "a4fe59d")).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), saved.join(file.file_name())).unwrap();
     }
     let mut records = "\"schema\": [".to_owned();

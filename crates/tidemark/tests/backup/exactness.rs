@@ -109,7 +109,7 @@ fn the_comments_on_all_that_is_still_there_come_back() {
 #[test]
 fn a_backup_that_its_own_release_could_not_restore_comes_back() {
     let new = Cluster::start("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[retired]\nC = 'A'\n", "");
-    let restore = new.command(&format!("restore {}", fixture("a4fe59d"))).output().unwrap();
+    let restore = new.command(&format!("restore {}", fixture(&new, "a4fe59d"))).output().unwrap();
     let said = String::from_utf8_lossy(&restore.stderr);
     let doubt = "by hand:\nidentity public.twice.id: it now draws from public.twice_id_seq, and may have drawn from public.a_spare\n";
     assert!(!restore.status.success() && said.contains("all is restored") && said.ends_with(doubt), "{said}");

@@ -187,7 +187,7 @@ fn what_an_orm_makes_comes_back_and_no_id_is_given_again() {
 #[test]
 fn a_backup_from_the_first_release_restores() {
     let new = Cluster::start(TWO_SITES, "");
-    new.run(&format!("restore {}", fixture("6632af8")));
+    new.run(&format!("restore {}", fixture(&new, "6632af8")));
     let mut client = connect(&new, "A");
     let mut ask = |query: &str| settled(&mut client, query).unwrap_or_else(|code| code);
     assert_eq!(ask("SELECT * FROM kinds WHERE port = 'A'"), KINDS);
@@ -211,15 +211,22 @@ const KINDS: &str = "A|t|-1|1.50|NaN|a\tb\\N|00000000-0000-0000-0000-00000000000
 #[test]
 fn a_restore_that_cannot_make_something_loads_the_rest_and_fails() {
     let new = Cluster::start(ONE_SITE, "");
-    new.check_fails(&format!("restore {}", fixture("6632af8-dropped-function")), "SET DEFAULT fee()");
+    new.check_fails(&format!("restore {}", fixture(&new, "6632af8-dropped-function")), "SET DEFAULT fee()");
     assert_eq!(settled(&mut connect(&new, "A"), "SELECT * FROM bookings, zones").unwrap(), "A|1|5|A");
     assert!(
         settled(&mut connect(&new, "A"), "INSERT INTO bookings VALUES ('A', -1, 1)").unwrap_err().starts_with("23514")
     );
 }
 
-pub fn fixture(name: &str) -> String {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/backups").join(name).display().to_string()
+/// A copy beside the `cluster`, since a restore leaves a note in its backup.
+pub fn fixture(cluster: &Cluster, name: &str) -> String {
+    let copy = cluster.path(name);
+    fs::create_dir_all(&copy).unwrap();
+    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/backups").join(name)).unwrap() {
+        let file = file.unwrap();
+        fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+    }
+    copy.display().to_string()
 }
 
 pub fn restored(old: &Cluster, cluster_file: &str) -> Cluster {

@@ -23,6 +23,8 @@ const FORMAT: u32 = 1 + DUMP_EDITION;
 /// after the backup.
 const VERSION_STEP: u64 = 1 << 40;
 const MANIFEST: &str = "manifest.json";
+/// It has a line for each restore, and is no part of the backup.
+const RESTORES: &str = "restores";
 pub const SUMS: &str = "SHA256SUMS";
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +76,7 @@ pub struct Manifest {
     /// The owners of which those have some that no copy has.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub ahead_of_copies: BTreeSet<String>,
-    /// Microseconds from the backup to the restore. They pass faster than versions grow, and so keep two restores' apart.
+    /// What keeps two restores' versions apart: the microseconds since the backup, which pass faster than writes, and [`note_restore`].
     #[serde(skip)]
     pub age: u64,
 }
@@ -421,4 +423,22 @@ fn sum_line(folder: &Path, name: &str) -> anyhow::Result<String> {
     };
     let hash = read().with_context(|| format!("cannot read {name}"))?;
     Ok(format!("{}  {name}\n", hex::encode(hash)))
+}
+
+/// Notes a restore in the `backup`'s folder, and returns a step for each earlier one. Rewrites and lost ports raise versions by more
+/// than time does.
+pub fn note_restore(backup: &Path) -> u64 {
+    let path = backup.join(RESTORES);
+    let earlier = std::fs::read_to_string(&path).map_or(0, |text| text.lines().count());
+    let noted = std::fs::OpenOptions::new().create(true).append(true).open(&path).and_then(|mut file| {
+        std::io::Write::write_all(&mut file, format!("{}\n", jiff::Timestamp::now()).as_bytes())?;
+        file.sync_all()
+    });
+    if let Err(error) = noted {
+        let path = path.display();
+        crate::output::note!(
+            "warning: cannot write {path}: {error}. Another restore of this backup may give `_version`s again"
+        );
+    }
+    VERSION_STEP * earlier as u64
 }

@@ -137,7 +137,7 @@ fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     }
     torn.retain(|owner| topology.owners().any(|known| known == owner));
     let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position), &folder)?;
-    manifest.age = progress.keep_age(now.abs_diff(taken))?;
+    manifest.age = progress.keep_age(|| now.abs_diff(taken) + super::manifest::note_restore(backup))?;
     let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =
         Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };

@@ -230,9 +230,9 @@ impl Progress {
     }
 
     /// Notes `age`, unless an earlier run has noted one. Returns the one that holds.
-    pub fn keep_age(&self, age: u64) -> anyhow::Result<u64> {
+    pub fn keep_age(&self, age: impl FnOnce() -> u64) -> anyhow::Result<u64> {
         if self.known().age == 0 && self.known().done.is_empty() {
-            self.note(Note::Age(age), true)?;
+            self.note(Note::Age(age()), true)?;
         }
         Ok(self.known().age)
     }
