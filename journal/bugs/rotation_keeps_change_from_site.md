@@ -6,8 +6,10 @@
 
 **Cause.** A change keeps its first signature, and a replaced authority's must not be believed: it is replaced because a key was stolen.
 
-**Why it is open.** After a rotation an admin site would have to sign a digest of the control log, which every site keeps and passes on. A site could check that only once it had all the changes that it lacks, which come a packet at a time,
-so it would have to hold unproved ones meanwhile. That was not built.
+**Why C cannot take it.** C has B's word, and a signature under the old authority. Whoever has stolen the old key and taken B over can send the same bytes for a change that A never made, and a site that is no admin site must not be able to change roles.
+Nothing else can speak for the change: A has not run since the rotation, and `deploy`, which has the new key, has reached no node. So any rule that takes this change also takes the forged one.
+
+**What could narrow it.** If an admin site runs after the rotation, it could sign a digest of the control log for every site to pass on. A site would have to hold unproved changes until it had all up to that digest. That was not built, and would not help here.
 
 **Why no refusal helps.** The site is in the state of one that is cut off from every admin site, which [accepts a revoked login](../../docs/roles.md) too, and the revocation warns of it. To refuse logins there would stop bookings at a port that has kept running.
 To refuse the rotation while a site is away would leave a stolen key in force.
