@@ -8,7 +8,7 @@
 
 **Fix.** Members pass that on with the time.
 
-**What is left.** If all the nodes of a site restart, the count is gone, and a lag can be understated by up to 10 s until the fast port is heard again.
+**Siblings.** [All the nodes of a site restart](restarted_site_forgets_what_time_has_lost.md).
 
 **What failed.** The node first took over all that the site had lost, although its own wall clock had made up for a part. The simulator's seed 586 caught a lag that was 33 ms too large.
 
