@@ -6,8 +6,12 @@
 
 **Cause.** The log goes by the words of a block.
 
-**Fix.** None yet. Each further word hides more of blocks that set no password, [as `PERFORM` does](audit_log_hides_grant_beside_perform.md). The run should say whether it has set one, and only then should the constants go.
+**Fix.** A block is shown without its constants if it may run any other code: by a call in any place, `CALL` or `EXECUTE`. [What it has run](audit_log_hides_grant_beside_perform.md) is logged beside it.
 
-**Cost.** None.
+**What failed.** The plan was to let the run say whether it had set a password. That would show the password of a block that fails first, or that skips `add_user` since the role exists. And the statement log is written before the run.
 
-**Test.** `tests/defects/guards/audit_log_shows_password_of_assigned_call.py`, which is expected to fail.
+**Siblings.** Qualified and quoted names, and an `EXECUTE` of a text that is put together.
+
+**Cost.** More blocks lack their constants, also in the statement log. A function of a user's that has a built-in's name is not noticed.
+
+**Test.** `tests/defects/guards/audit_log_shows_password_of_assigned_call.py`, and a test in `crates/sql/src/outline.rs`.

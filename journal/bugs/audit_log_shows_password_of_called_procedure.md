@@ -8,7 +8,7 @@
 
 **Fix.** They are also hidden if it has `CALL` or `PERFORM`.
 
-**Left.** A block that passes a password to a function in an expression or a query, with neither word, still has it logged. The log goes by the text, and does not learn that a run has set a password.
+**Left.** [A call in an expression or a query](audit_log_shows_password_of_assigned_call.md), which was mended later.
 
 **Cost.** The log lacks the constants of those blocks.
 

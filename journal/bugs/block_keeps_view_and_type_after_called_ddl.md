@@ -6,8 +6,10 @@
 
 **Cause.** Only rows, calls and functions of sequences ask whether the plan still fits.
 
-**Fix.** None yet. A test at each step would also refuse the steps that are compiled late, and harmless ones. The steps after a call that may run DDL should be compiled late, as those after the block's own DDL are.
+**Fix.** Under a `DO`, each body that can reach a volatile function with `EXECUTE` or DDL is compiled step by step, as one with its own DDL is. The linker finds those.
 
-**Cost.** None.
+**Siblings.** A procedure between the block and the DDL, also behind a SQL function or an `EXECUTE`. A table that the function has made or truncated can now be used, where the block got `0A000`. An `ELSIF` after a condition that has outdated it gets `0A000`.
 
-**Test.** `tests/defects/sql/block_keeps_view_and_type_after_called_ddl.py`, which is expected to fail.
+**Cost.** Such blocks look up a plan for each step. Statements outside a `DO` are linked as before.
+
+**Test.** `tests/defects/sql/block_keeps_view_and_type_after_called_ddl.py`, and `tests/sql/called_ddl.slt`.

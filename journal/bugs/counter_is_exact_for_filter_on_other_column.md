@@ -6,8 +6,10 @@
 
 **Cause.** [Our fix](counter_comparison_is_not_exact_in_more_forms.md) runs the whole function as a test if any of its columns is tested.
 
-**Fix.** None yet. A function's plan would have to say which results come from a counter.
+**Fix.** [The analysis](../tested-numbers.md) follows each column of a function's rows, and each field of a row, by itself.
+
+**Siblings.** OUT parameters, `RETURNS TABLE`, a row variable, a field of a function's value, and a window beside a filter on another column.
 
 **Cost.** None.
 
-**Test.** `tests/defects/bookings/counter_is_exact_for_filter_on_other_column.py`, which is expected to fail.
+**Test.** `tests/defects/bookings/counter_is_exact_for_filter_on_other_column.py`, and `crates/tidemark/tests/sessions/counters.rs`.

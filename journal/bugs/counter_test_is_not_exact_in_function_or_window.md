@@ -6,8 +6,10 @@
 
 **Cause.** What a value is used for is followed within one query, and not into a function's body or through those slots.
 
-**Fix.** None yet. Taking every argument for tested would undo the promise that a function may show a recent number. Each function needs a summary of what it tests, which would also mend [the opposite mistake](counter_is_exact_for_filter_on_other_column.md).
+**Fix.** [One analysis of the linked plan](../tested-numbers.md) follows each value through subqueries, variables, arguments and results. Any use that is not known to be harmless makes the read exact. It replaces the flags on calls and subqueries.
 
-**Cost.** None.
+**Siblings.** `LIKE`, `@>`, a cast to `boolean`, `DISTINCT`, `UNION`, `GROUP BY`, `ORDER BY` with a limit or in an aggregate or a window, `GREATEST`, a series, a loop's bound, `RETURNING INTO`, `EXECUTE`, and a `CASE` in an UPDATE's `SET`.
 
-**Test.** `tests/defects/bookings/counter_test_is_not_exact_in_function_or_window.py`, which is expected to fail.
+**Cost.** Those forms now get `40001` when the number has moved, and wait for a partner as without counters. So do the variables of a function that has an `EXECUTE`.
+
+**Test.** `tests/defects/bookings/counter_test_is_not_exact_in_function_or_window.py`, and `crates/tidemark/tests/sessions/counters.rs`.

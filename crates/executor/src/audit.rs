@@ -11,8 +11,8 @@ const LARGE_WRITE_ROWS: u64 = 1000;
 const REMEMBERED_MAX: usize = 64;
 
 /// Is told of a statement, and of whether that changes the schema or roles. If it is a large write, it is also told of the rows that
-/// its transaction has written by then.
-pub type Auditor = fn(Author, &Statement, bool, Option<u64>);
+/// its transaction has written by then. The last is [`Answer::executed`](crate::Answer::executed).
+pub type Auditor = fn(Author, &Statement, bool, Option<u64>, Option<&str>);
 
 pub struct Author<'a> {
     pub user: &'a str,
@@ -60,6 +60,8 @@ pub(crate) struct Written {
     rows: u64,
     /// See [`Report::large_writes`].
     pub large: Vec<(usize, u64)>,
+    /// See [`Report::executed`].
+    pub executed: Vec<(usize, String)>,
 }
 
 /// Whether a statement's `rows` have taken its transaction past another thousand.
@@ -77,6 +79,7 @@ impl Written {
             has_defined: false,
             rows: 0,
             large: Vec::new(),
+            executed: Vec::new(),
         }
     }
 
@@ -122,6 +125,7 @@ impl Audit {
                     &call.statement,
                     is_change,
                     rows,
+                    report.executed.iter().find(|(call, _)| *call == index).map(|(_, executed)| &**executed),
                 );
             }
         }

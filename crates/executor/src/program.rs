@@ -279,6 +279,9 @@ pub struct Report {
     /// With none, a call is one that has changed the catalog, which the text of a `DO` does not tell.
     #[cbor(skip)]
     pub large_writes: Vec<(usize, u64)>,
+    /// Each [`Answer::executed`] of a finished run, after the place of its call. A call that is replayed keeps no answer.
+    #[cbor(skip)]
+    pub executed: Vec<(usize, String)>,
     /// [`Answer::taken`], for the call that failed. Those rows have not been claimed.
     #[cbor(n(9), with = "adapter", default)]
     pub taken: Option<Arc<Taken>>,
@@ -406,6 +409,9 @@ pub struct Answer {
     /// Set if it has locked rows: see [`Call::locked_at`] and [`Call::locks`]. A run that commits has no use for them.
     #[n(21)]
     pub locks: Option<Vec<RowLock>>,
+    /// See [`tidemark_sql::Answer::executed`].
+    #[n(27)]
+    pub executed: Option<String>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -681,6 +687,7 @@ impl Report {
             untold_locks: None,
             only_begins_alike: None,
             large_writes: Vec::new(),
+            executed: Vec::new(),
             taken: None,
             misplacement: None,
             has_notified: None,

@@ -87,6 +87,9 @@ impl Run<'_> {
             let caller = self.caller(program, call, grantee.as_ref(), &mut guesses);
             let result = as_call(call, || self.call(call, index, caller, &mut tally, &mut context, &mut guard));
             written.note(index, &guard);
+            if let Some(Answer { executed: Some(executed), .. }) = tally.answers.last().filter(|_| result.is_ok()) {
+                written.executed.push((index, executed.clone()));
+            }
             has_tried_to_write |=
                 result.is_ok() && tally.answers.last().is_some_and(|it| it.can_change_rows || it.locks_rows);
             if let Err(Error::Stop(stop)) = &result
@@ -126,6 +129,7 @@ impl Run<'_> {
         let needs_leader = self.finish(program, from, written.has_rows, access)?;
         Ok(Report {
             large_writes: written.large,
+            executed: written.executed,
             locks: if program.commit { draws.row_locks.all } else { Vec::new() },
             needs_leader,
             has_written: written.has_any,
@@ -364,6 +368,7 @@ impl Run<'_> {
             unvalidated,
             shown,
             has_locked_counter,
+            executed,
             locks_rows,
         } = self.execute(call, caller, context, access)?;
         let last_values = draws.are_used().then(|| draws.end_statement(access)).flatten().map(Box::new);
@@ -400,6 +405,7 @@ impl Run<'_> {
             locks: may_be_replayed
                 .then(|| draws.row_locks.of_call(call_number, || access.client_site() != access.writing_site()))
                 .flatten(),
+            executed,
             guesses: None,
             taken: draws.claiming.take_taken(),
             locks_rows,
@@ -549,6 +555,7 @@ fn empty_answer() -> tidemark_sql::Answer {
         unvalidated,
         shown: None,
         has_locked_counter: false,
+        executed: None,
     }
 }
 

@@ -65,10 +65,11 @@ fn audit_before_commit(
     statement: &Statement,
     is_change: bool,
     rows_in_transaction: Option<u64>,
+    executed: Option<&str>,
 ) {
     let what = if is_change { CHANGE } else { LARGE_WRITE };
     let statement = outline::for_log(&statement.text);
-    tracing::info!(target: AUDIT, user, process_id, from_site, outcome = "may commit", rows_in_transaction, statement, "{what}");
+    tracing::info!(target: AUDIT, user, process_id, from_site, outcome = "may commit", rows_in_transaction, statement, executed, "{what}");
 }
 
 impl Ledger {
@@ -159,6 +160,7 @@ impl Ledger {
                 rows,
                 rows_in_transaction,
                 statement,
+                executed = answer.and_then(|it| it.executed.as_deref()),
                 "{what}"
             );
             open.is_owed_end |= standing == Standing::Open;

@@ -83,6 +83,8 @@ pub struct Answer {
     pub has_locked_counter: bool,
     /// As in its description, and also by what was compiled only as it ran.
     pub locks_rows: bool,
+    /// The changes of the schema or of roles that a `DO` has run, as the audit log shows them.
+    pub executed: Option<String>,
 }
 
 /// A row's key, and a value of its `_version`.

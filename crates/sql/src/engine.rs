@@ -34,8 +34,8 @@ pub struct Engine {
     routines: Cache<Callee, Arc<Routine>, Size>,
     /// The plans that other nodes have chosen, for replays. Each text comes after a hash of its guesses.
     replayed: Cache<OwnedPlanKey, Arc<Plan>, Size>,
-    /// By the id of a [step](Late): its last plan, with the shapes that the records had.
-    late_steps: Cache<u64, (Vec<Shape>, Arc<Plan>), Size>,
+    /// The last plan of each step, with the shapes that the records had.
+    late_steps: Cache<LateKey, (Vec<Shape>, Arc<Plan>), Size>,
     pub(crate) statistics: Statistics,
     founder: String,
 }
@@ -71,6 +71,9 @@ pub struct Caller<'run> {
 /// A statement's plan, which holds for the run that has found it.
 pub struct FoundPlan(Arc<Plan>);
 
+/// The id of a [step](Late), and whether it runs under a `DO`.
+type LateKey = (u64, bool);
+
 type OwnedPlanKey = (Box<str>, Box<[Type]>);
 
 /// Looks a plan up without copying its text.
@@ -79,6 +82,31 @@ struct PlanKey<'key>(&'key str, &'key [Type]);
 
 #[derive(Clone)]
 struct Size;
+
+/// The functions that some code may reach, as a [`Plan`] has them.
+struct Reached {
+    links: Vec<usize>,
+    routines: Vec<(Arc<Routine>, Vec<usize>)>,
+    callees: Vec<Callee>,
+}
+
+impl Reached {
+    /// Those that may run DDL, by themselves or through a call. A trigger may not.
+    fn that_may_define(&self) -> HashSet<Callee> {
+        let mut callers = vec![Vec::new(); self.routines.len()];
+        for (caller, (_, links)) in self.routines.iter().enumerate() {
+            links.iter().for_each(|&at| callers[at].push(caller));
+        }
+        let executes = |&at: &usize| self.routines[at].0.unit.is_dynamic && self.routines[at].0.volatile;
+        let (mut due, mut found) = (Vec::from_iter((0..self.routines.len()).filter(executes)), HashSet::new());
+        while let Some(at) = due.pop() {
+            if self.callees[at].attachment.is_none() && found.insert(self.callees[at].clone()) {
+                due.append(&mut callers[at]);
+            }
+        }
+        found
+    }
+}
 
 impl Engine {
     pub fn new() -> Self {
@@ -235,8 +263,13 @@ impl Engine {
         let overloads = functions.chunk_by(|one, other| one.name == other.name).flat_map(|all| all.iter().enumerate());
         let uses_of = |(overload, function): (usize, &Function)| {
             let (mut uses, mut seen) = (FunctionUses::default(), HashSet::new());
-            let mut reached =
-                vec![Callee { name: function.name.clone(), overload, inherited_path: None, attachment: None }];
+            let mut reached = vec![Callee {
+                name: function.name.clone(),
+                overload,
+                inherited_path: None,
+                attachment: None,
+                is_late: false,
+            }];
             // A trigger's function does what it does for each of its tables.
             for table in all_tables.iter().filter(|_| function.inputs().next().is_none()) {
                 reached.extend(
@@ -273,22 +306,28 @@ impl Engine {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
-        let plan = Plan { is_for_triggers: true, ..self.link(compiled, None, access)? };
+        let plan = Plan { is_for_triggers: true, ..self.link(compiled, None, false, access)? };
         run::run(&plan, self, [[]], Caller { draws, ..Caller::default() }, context, access)
     }
 
     /// For the step in a `frame` of slots.
-    pub(crate) fn late_plan(&self, late: &Late, frame: &[Value], access: &mut dyn Access) -> Result<Arc<Plan>> {
+    pub(crate) fn late_plan(
+        &self,
+        late: &Late,
+        frame: &[Value],
+        may_define: bool,
+        access: &mut dyn Access,
+    ) -> Result<Arc<Plan>> {
         let shapes = late.shapes(frame);
-        if let Some((known, plan)) = self.late_steps.get(&late.id)
+        if let Some((known, plan)) = self.late_steps.get(&(late.id, may_define))
             && known == shapes
             && plan.dependencies.hold(access)?
         {
             return Ok(plan);
         }
-        let plan = Arc::new(self.link(late.compile(&shapes, frame.len(), access)?, None, access)?);
+        let plan = Arc::new(self.link(late.compile(&shapes, frame.len(), access)?, None, may_define, access)?);
         if !plan.dependencies.all().iter().any(Dependency::is_uncommitted) {
-            self.late_steps.insert(late.id, (shapes, plan.clone()));
+            self.late_steps.insert((late.id, may_define), (shapes, plan.clone()));
         }
         Ok(plan)
     }
@@ -347,18 +386,48 @@ impl Engine {
         types: &[Type],
         access: &mut dyn Access,
     ) -> Result<Arc<Plan>> {
-        let oracle = Oracle::new(&self.statistics, guesses.map_or(&[], |guesses| guesses.of_unit(0)));
-        let plan = self.link(compile_statement(text, types, oracle, access)?, guesses, access)?;
+        let oracle = || Oracle::new(&self.statistics, guesses.map_or(&[], |guesses| guesses.of_unit(0)));
+        let mut compiled = compile_statement(text, types, false, oracle(), access)?;
+        let is_block = matches!(compiled.action, Action::Do(_));
+        if is_block && !compiled.unit.is_dynamic {
+            let reached = self.gather(&compiled.unit.callees, None, &HashSet::new(), access)?;
+            if !reached.that_may_define().is_empty() {
+                compiled = compile_statement(text, types, true, oracle(), access)?;
+                compiled
+                    .unit
+                    .dependencies
+                    .extend(reached.routines.iter().flat_map(|it| &it.0.unit.dependencies).cloned());
+            }
+        }
+        let plan = self.link(compiled, guesses, is_block, access)?;
         Ok(Arc::new(Plan { is_by_key: run::by_key::is_by_key(&plan), ..plan }))
     }
 
-    /// Gathers every function that the statement may reach.
-    pub(crate) fn link(
+    /// The plan for the text of an `EXECUTE`.
+    pub(crate) fn executed_plan(
         &self,
-        Compiled { action, mut description, mut unit }: Compiled,
-        given: Option<&Guesses>,
+        text: &str,
+        types: &[Type],
+        may_define: bool,
         access: &mut dyn Access,
-    ) -> Result<Plan> {
+    ) -> Result<Arc<Plan>> {
+        let plan = self.plan(text, types, access)?;
+        let is_dynamic = |&at: &usize| plan.routines[at].0.unit.is_dynamic;
+        if !may_define || plan.is_dynamic || !plan.routines.iter().flat_map(|it| &it.1).any(is_dynamic) {
+            return Ok(plan);
+        }
+        let compiled = compile_statement(text, types, false, Oracle::new(&self.statistics, &[]), access)?;
+        self.link(compiled, None, true, access).map(Arc::new)
+    }
+
+    /// Every function that these `callees` may reach. Those among the `late` are compiled so.
+    fn gather(
+        &self,
+        callees: &[Callee],
+        given: Option<&Guesses>,
+        late: &HashSet<Callee>,
+        access: &mut dyn Access,
+    ) -> Result<Reached> {
         let (mut reached, mut indexes) = (Vec::new(), HashMap::new());
         let mut links_of = |callees: &[Callee], path: &Option<Arc<str>>, reached: &mut Vec<Callee>| -> Vec<usize> {
             let mut index_of = |callee: &Callee| {
@@ -370,11 +439,32 @@ impl Engine {
             };
             callees.iter().map(&mut index_of).collect()
         };
-        let links = links_of(&unit.callees, &None, &mut reached);
-        let writes_itself = unit.writes || unit.locks_rows;
+        let links = links_of(callees, &None, &mut reached);
         let mut routines = Vec::new();
         while let Some(callee) = reached.get(routines.len()) {
-            let routine = self.routine(callee, given.map(|given| given.of_unit(routines.len() + 1)), access)?;
+            let callee = Callee { is_late: late.contains(callee), ..callee.clone() };
+            let routine = self.routine(&callee, given.map(|given| given.of_unit(routines.len() + 1)), access)?;
+            let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
+            routines.push((routine, links));
+        }
+        Ok(Reached { links, routines, callees: reached })
+    }
+
+    /// Adds the functions that the statement may reach. If they `may_define`, as under a `DO`, no step that may follow DDL is compiled yet.
+    pub(crate) fn link(
+        &self,
+        Compiled { action, mut description, mut unit }: Compiled,
+        given: Option<&Guesses>,
+        may_define: bool,
+        access: &mut dyn Access,
+    ) -> Result<Plan> {
+        let mut late = HashSet::new();
+        if may_define {
+            late = self.gather(&unit.callees, None, &late, access)?.that_may_define();
+        }
+        let Reached { links, routines, .. } = self.gather(&unit.callees, given, &late, access)?;
+        let writes_itself = unit.writes || unit.locks_rows;
+        for (routine, _) in &routines {
             unit.wear.extend_from_slice(&routine.unit.wear);
             unit.dependencies.extend_from_slice(&routine.unit.dependencies);
             unit.assumes.add(routine.unit.assumes);
@@ -386,8 +476,6 @@ impl Engine {
             unit.reads_feed_or_draw |= routine.unit.reads_feed_or_draw;
             unit.reads_sequences |= routine.unit.reads_sequences;
             unit.locks_rows |= routine.unit.locks_rows;
-            let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
-            routines.push((routine, links));
         }
         let dependencies = Dependencies::new(std::mem::take(&mut unit.dependencies));
         let all = [&unit.guesses].into_iter().chain(routines.iter().map(|(routine, _)| &routine.unit.guesses));
@@ -433,6 +521,8 @@ impl Engine {
             wear: unit.wear,
             streamed_tables,
             inferred_from: Default::default(),
+            tested: Default::default(),
+            is_dynamic: unit.is_dynamic,
             bytes,
         })
     }
@@ -454,12 +544,10 @@ impl Engine {
         function.search_path = function.search_path.take().or_else(|| callee.inherited_path.as_deref().map(Into::into));
         let mut dependencies = catalog.dependencies.into_iter().collect();
         let oracle = Oracle::new(&self.statistics, guesses.unwrap_or_default());
-        let routine = Arc::new(
-            match compile_attached(function, callee.attachment.as_deref(), oracle, access, &mut dependencies) {
-                Err(Error::Sql(error)) => failing_routine(function, error, dependencies),
-                compiled => compiled?,
-            },
-        );
+        let routine = Arc::new(match compile_attached(function, Some(callee), oracle, access, &mut dependencies) {
+            Err(Error::Sql(error)) => failing_routine(function, error, dependencies),
+            compiled => compiled?,
+        });
         if guesses.is_none_or(<[u8]>::is_empty) && !routine.unit.dependencies.iter().any(Dependency::is_uncommitted) {
             self.routines.insert(callee.clone(), routine.clone());
         }
@@ -485,8 +573,8 @@ impl<Key> Weighter<Key, Arc<Plan>> for Size {
     }
 }
 
-impl Weighter<u64, (Vec<Shape>, Arc<Plan>)> for Size {
-    fn weight(&self, id: &u64, (shapes, plan): &(Vec<Shape>, Arc<Plan>)) -> u64 {
+impl Weighter<LateKey, (Vec<Shape>, Arc<Plan>)> for Size {
+    fn weight(&self, id: &LateKey, (shapes, plan): &(Vec<Shape>, Arc<Plan>)) -> u64 {
         let fields = shapes.iter().flat_map(|shape| shape.iter());
         self.weight(id, plan) + fields.map(|field| size_of_val(field) + field.name.len()).sum::<usize>() as u64
     }

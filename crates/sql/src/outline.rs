@@ -13,6 +13,7 @@ const OUTLINE_BYTES_MAX: usize = 1023;
 /// Constants shrink, so more of a text is read than is kept.
 const READ_BYTES_MAX: usize = 16 << 10;
 const LOGGED_BYTES_MAX: usize = 4096;
+const EXECUTED_BYTES_MAX: usize = 32 << 10;
 const HIDDEN: &str = "<hidden>";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -118,11 +119,33 @@ pub fn for_log(text: &str) -> String {
     if is_of_role { shown } else { without_password(shown) }
 }
 
-/// Whether a block has the word, or calls code that may have it.
+/// Adds a `statement`, as [`for_log`] gives it, to the list of those that a block has run.
+pub(crate) fn add_executed(statement: &str, list: &mut String) {
+    if list.len() < EXECUTED_BYTES_MAX {
+        let separator = if list.is_empty() { "" } else { "; " };
+        list.extend([separator, statement]);
+        list.extend((list.len() >= EXECUTED_BYTES_MAX).then_some("; ..."));
+    }
+}
+
+/// Whether a block has the word, or may run code that has it. Its run cannot tell, since that may fail or take another branch.
 fn may_give_password(body: &str) -> bool {
-    let is_call =
-        |range: Range<usize>| ["call", "perform"].iter().any(|it| it.eq_ignore_ascii_case(&body[range.clone()]));
-    body.to_ascii_lowercase().contains("password") || tokens(body).any(|(_, range)| is_call(range))
+    let is_builtin = |name: &str| tidemark_value::is_function(name) || tidemark_value::is_aggregate(name);
+    let (mut may_name_function, mut is_qualified) = (false, false);
+    let mut runs_code = tokens(body).map(|(token, range)| {
+        let word = body[range].to_ascii_lowercase();
+        let runs_code = matches!(&*word, "call" | "execute") || word == "(" && may_name_function;
+        let is_known =
+            !is_qualified && (is_builtin(&word) || matches!(&*word, "if" | "elsif" | "while") || is_reserved(&word));
+        (may_name_function, is_qualified) =
+            (token == Token::QuotedName || token == Token::Word && !is_known, word == ".");
+        runs_code
+    });
+    body.to_ascii_lowercase().contains("password") || runs_code.any(|it| it)
+}
+
+fn is_reserved(word: &str) -> bool {
+    word.bytes().all(|byte| byte.is_ascii_lowercase()) && quoted(word) != word
 }
 
 /// Near enough for a log. Anything but a string is empty.
@@ -257,6 +280,20 @@ mod tests {
             "DELETE FROM t WHERE a = 'b'"
         );
         assert!(for_log(&"'é', ".repeat(1 << 16)).len() < LOGGED_BYTES_MAX + 8);
+    }
+
+    #[test]
+    fn a_block_keeps_its_constants_unless_it_may_run_other_code() {
+        for step in [
+            "n := add('secret')",
+            "SELECT s.lower('secret') INTO n",
+            "IF \"Add\" ('secret') THEN",
+            "EXECUTE 'CALL ' || 'p(''secret'')'",
+        ] {
+            assert!(!for_log(&format!("DO $$ BEGIN {step}; END $$")).contains("secret"), "{step}");
+        }
+        let block = "DO $$ BEGIN PERFORM 1; IF (true) THEN DELETE FROM t WHERE lower(a) IN ('b'); END IF; END $$";
+        assert_eq!(for_log(block), block);
     }
 
     #[test]

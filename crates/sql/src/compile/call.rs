@@ -75,17 +75,7 @@ impl Compiler<'_> {
                     (Type::record(), Modifier::None)
                 };
                 let (volatile, function) = (function.volatile, function.signature().into());
-                Ok(Typed {
-                    expr: Expr::Call {
-                        callee: callee as u32,
-                        function,
-                        volatile,
-                        is_tested: crate::plan::Tested::default(),
-                        arguments,
-                    },
-                    of,
-                    modifier,
-                })
+                Ok(Typed { expr: Expr::Call { callee: callee as u32, function, volatile, arguments }, of, modifier })
             }
         }
     }
@@ -128,8 +118,13 @@ impl Compiler<'_> {
         if function.results[..] == [(None, Type::trigger())] {
             return Err(super::trigger::not_a_trigger().into());
         }
-        let index =
-            self.link_to(Callee { name: function.name.clone(), overload, inherited_path: None, attachment: None });
+        let index = self.link_to(Callee {
+            name: function.name.clone(),
+            overload,
+            inherited_path: None,
+            attachment: None,
+            is_late: false,
+        });
         self.volatile_calls += usize::from(function.volatile);
         self.outlines.may_draw = true;
         self.uses.calls += 1;

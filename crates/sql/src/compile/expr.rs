@@ -113,16 +113,7 @@ impl Compiler<'_> {
         let memo = (outer.is_empty() && self.memos.is_some()).then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
         let volatile = self.volatile_calls > volatile_calls;
-        let subquery = Subquery {
-            kind,
-            select,
-            casts: vec![],
-            outer,
-            uses,
-            volatile,
-            is_tested: crate::plan::Tested::default(),
-            memo,
-        };
+        let subquery = Subquery { kind, select, casts: vec![], outer, uses, volatile, memo };
         self.outlines.subquery(&subquery);
         Ok((subquery, columns))
     }

@@ -228,7 +228,7 @@ impl Compiler<'_> {
                 let labelled =
                     |it: Column| if it.name.is_empty() { Column { name: label.to_owned(), ..it } } else { it };
                 let columns = function.outputs().into_iter().map(labelled).collect();
-                return Ok((Generator::Routine { callee, is_listed: false, is_tested: false }, arguments, columns));
+                return Ok((Generator::Routine { callee, is_listed: false }, arguments, columns));
             }
         };
         let types = types_of(&arguments);

@@ -13,7 +13,7 @@
 //!
 //! The `planner` works on what those have compiled. For it, `seek` finds a scan's keys in the `terms` of its condition, `seek_order`
 //! its direction, and `summary` how much of each row is needed. `index` compiles the texts of indexes, and `implication` tells whether
-//! a partial one has all the rows that are wanted.
+//! a partial one has all the rows that are wanted. `tested` goes through a plan once it is linked.
 
 mod aggregate;
 mod arbiter;
@@ -55,6 +55,7 @@ mod step;
 mod stored;
 mod summary;
 mod terms;
+mod tested;
 mod trigger;
 mod user_type;
 mod variable;
@@ -84,6 +85,7 @@ pub use stored::{
     Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, is_of_identity, literals_of_argument,
     literals_of_table, literals_of_view, meaning, sequences_behind_default, sequences_in_default,
 };
+pub use tested::{Reading, TestedSlots};
 pub use trigger::{check_condition, compile_truncation, trigger_callee};
 pub use user_type::{check_domain, has_domain};
 use variable::Variable;
@@ -183,6 +185,8 @@ struct Compiler<'run> {
     in_argument_default: bool,
     in_identity_default: bool,
     is_copying: bool,
+    /// See [`crate::plan::Callee::is_late`].
+    is_late: bool,
     calling: Option<procedure::Calling>,
     /// Set while the `WHEN` of one of its triggers is compiled.
     conditioned_table: Option<std::sync::Arc<Table>>,
@@ -239,11 +243,12 @@ struct Typed {
 pub fn compile_statement<'run>(
     text: &str,
     declared: &[Type],
+    is_late: bool,
     oracle: Oracle<'run>,
     access: &'run mut dyn Access,
 ) -> Result<Compiled> {
     let mut compiler = Compiler::new(access);
-    compiler.planning.oracle = oracle;
+    (compiler.planning.oracle, compiler.is_late) = (oracle, is_late);
     whole_statement(compiler, text, declared, None)
 }
 
@@ -372,6 +377,7 @@ impl<'run> Compiler<'run> {
             in_argument_default: false,
             in_identity_default: false,
             is_copying: false,
+            is_late: false,
             calling: None,
             conditioned_table: None,
             conditioned_names: Vec::new(),

@@ -1,7 +1,7 @@
 //! Compiles a function: its arguments and results, and its body if that is plain SQL.
 
 use super::row_value::shape_of;
-use crate::plan::Attachment;
+use crate::plan::{Attachment, Callee};
 use tidemark_base::Access;
 use tidemark_value::Modifier;
 use tidemark_value::{Cast, CastContext, SqlError, Type, Value};
@@ -29,17 +29,17 @@ pub fn compile_function<'run>(
     compile_attached(function, None, oracle, access, dependencies)
 }
 
-/// The same for one that may be called as a trigger.
+/// The same for one that may be called as a trigger, or late.
 pub fn compile_attached<'run>(
     function: &Function,
-    attachment: Option<&Attachment>,
+    callee: Option<&Callee>,
     oracle: Oracle<'run>,
     access: &'run mut dyn Access,
     dependencies: &mut Vec<Dependency>,
 ) -> Result<Routine> {
     let mut compiler = Compiler::new(access);
-    compiler.planning.oracle = oracle;
-    compile_with(compiler, function, attachment, dependencies)
+    (compiler.planning.oracle, compiler.is_late) = (oracle, callee.is_some_and(|it| it.is_late));
+    compile_with(compiler, function, callee.and_then(|it| it.attachment.as_deref()), dependencies)
 }
 
 /// The same for one whose results are stored, so that no session's temporary tables may bear on it.

@@ -65,8 +65,8 @@ pub fn numbers<'uses>(
     let number = |(&column, stored_as): (&usize, u16)| {
         let steady = |one: &Use| one.compared.clone().filter(|(_, other)| other.is_steady(vary));
         let compared = Vec::from_iter(uses(column).iter().filter_map(steady));
-        let is_exact = uses(column).iter().filter(|one| one.purpose.is_tested).count() > compared.len();
-        let is_shown = uses(column).iter().any(|one| one.purpose.is_shown);
+        let is_exact = uses(column).iter().filter(|one| one.is_operand).count() > compared.len();
+        let is_shown = uses(column).iter().any(|one| one.is_shown);
         is_shown.then_some(NumberUse { column, stored_as, compared, is_exact })
     };
     table

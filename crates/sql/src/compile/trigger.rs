@@ -64,13 +64,7 @@ pub fn compile_truncation(table: &Arc<Table>, is_before: bool, access: &mut dyn 
         let arguments = vec![Value::Null; TRIGGER_ROWS].into_iter().chain(facts).map(Expr::Constant).collect();
         let call = Step::Assign(
             plain_target(unused),
-            Expr::Call {
-                callee: callee as u32,
-                function,
-                volatile: true,
-                is_tested: crate::plan::Tested::default(),
-                arguments,
-            },
+            Expr::Call { callee: callee as u32, function, volatile: true, arguments },
         );
         steps.push(Step::If {
             arms: vec![(condition.unwrap_or(Expr::Constant(true.into())), vec![call])],
@@ -87,7 +81,13 @@ pub fn trigger_callee(table: &Table, trigger: &Trigger, overload: usize) -> Call
         old_table: trigger.old_table.clone(),
         new_table: trigger.new_table.clone(),
     };
-    Callee { name: trigger.function.clone(), overload, inherited_path: None, attachment: Some(Arc::new(attachment)) }
+    Callee {
+        name: trigger.function.clone(),
+        overload,
+        inherited_path: None,
+        attachment: Some(Arc::new(attachment)),
+        is_late: false,
+    }
 }
 
 impl Compiler<'_> {

@@ -196,8 +196,8 @@ enum Known {
 }
 
 fn in_use(table: &Table, verb: &str) -> SqlError {
-    let message = format!("cannot {verb} table \"{}\" while a cursor of this session reads it", table.name);
-    fail(sqlstate::OBJECT_IN_USE, message).with_hint("Close the cursor first.")
+    let message = format!("cannot {verb} table \"{}\" while a cursor or a loop of this session reads it", table.name);
+    fail(sqlstate::OBJECT_IN_USE, message).with_hint("Close the cursor, or end the loop, first.")
 }
 
 impl Statement<'_> {

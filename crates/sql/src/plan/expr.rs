@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{self, AtomicBool};
 
 use tidemark_base::{Detail, Summary};
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
@@ -42,7 +41,6 @@ pub enum Expr {
         /// Tells it from other functions in any unit.
         function: Arc<Signature>,
         volatile: bool,
-        is_tested: Tested,
         arguments: Vec<Expr>,
     },
     /// A function that reads the schema or the session.
@@ -162,7 +160,6 @@ pub struct Subquery {
     /// How its plan uses those, and the statement's parameters.
     pub uses: Vec<Use>,
     pub volatile: bool,
-    pub is_tested: Tested,
     /// Set if it runs once for its whole statement: this slot says whether it has, and the next holds its value.
     pub memo: Option<Slot>,
 }
@@ -173,45 +170,10 @@ pub struct Use {
     pub slot: Slot,
     /// Set if all that matters is whether the value compares in this way with that expression.
     pub compared: Option<(Comparison, Expr)>,
-    pub purpose: Purpose,
-}
-
-/// What becomes of a value. A [counter](crate::counters) that is only shown need not be the true number.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Purpose {
+    /// Whether it goes on to more than a test.
     pub is_shown: bool,
-    /// A condition or a comparison depends on it.
-    pub is_tested: bool,
-}
-
-/// Whether the value of a subquery or a call is [tested](Purpose). Only the query around it can tell, and that is planned later.
-#[derive(Default)]
-pub struct Tested(AtomicBool);
-
-impl Tested {
-    pub fn note(&self, purpose: Purpose) {
-        self.0.fetch_or(purpose.is_tested, atomic::Ordering::Relaxed);
-    }
-
-    #[inline]
-    pub fn get(&self) -> bool {
-        self.0.load(atomic::Ordering::Relaxed)
-    }
-}
-
-impl Clone for Tested {
-    fn clone(&self) -> Self {
-        Self(self.get().into())
-    }
-}
-
-impl Purpose {
-    pub const SHOWN: Self = Self { is_shown: true, is_tested: false };
-    pub const TESTED: Self = Self { is_shown: false, is_tested: true };
-
-    pub fn or(self, other: Self) -> Self {
-        Self { is_shown: self.is_shown || other.is_shown, is_tested: self.is_tested || other.is_tested }
-    }
+    /// Whether it was found as an operand that could be `compared`, even if the other has since turned out to vary.
+    pub is_operand: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use tidemark_value::ChangedSettings;
 
 pub use derived::{CreateFrom, Refresh};
-pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Purpose, Subquery, SubqueryKind, Tested, Use};
+pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind, Use};
 pub use formulas::Formulas;
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Claim, Combination, Expansion, FullJoin, Generator, Grouping, GroupingSets,
@@ -57,6 +57,10 @@ pub type Slot = usize;
 pub struct Plan {
     /// Declared types from which its parameters' would be inferred. See [`crate::Engine::check_inferred`].
     pub inferred_from: std::sync::OnceLock<Box<[tidemark_value::Type]>>,
+    /// As a client's statement, and as one that a step runs. Only counters need them.
+    pub tested: [std::sync::OnceLock<crate::compile::TestedSlots>; 2],
+    /// See [`Unit::is_dynamic`]. Its functions do not count.
+    pub is_dynamic: bool,
     pub description: Arc<Description>,
     pub action: Action,
     pub frame_slots: usize,
@@ -311,4 +315,6 @@ pub struct Callee {
     pub inherited_path: Option<Arc<str>>,
     /// Set if it is called as a trigger.
     pub attachment: Option<Arc<Attachment>>,
+    /// Whether its steps are compiled [late](crate::compile::Late) although it has no `EXECUTE`. Linking fills this in too.
+    pub is_late: bool,
 }

@@ -315,8 +315,6 @@ pub enum Generator {
     Routine {
         callee: usize,
         is_listed: bool,
-        /// See [`super::Purpose`].
-        is_tested: bool,
     },
 }
 
@@ -324,14 +322,6 @@ impl Generator {
     /// The one that makes the values.
     pub fn source(&self) -> &Self {
         if let Self::Spread(source, _) = self { source } else { self }
-    }
-
-    pub fn note_purpose(&mut self, purpose: super::Purpose) {
-        match self {
-            Self::Spread(source, _) => source.note_purpose(purpose),
-            Self::Routine { is_tested, .. } => *is_tested |= purpose.is_tested,
-            _ => {}
-        }
     }
 }
 
@@ -381,7 +371,8 @@ pub struct NumberUse {
     pub stored_as: u16,
     /// With values that are known when the scan starts.
     pub compared: Vec<(Comparison, Expr)>,
-    /// Whether it is also tested in some other way, so that only the true number will do.
+    /// Whether it is also compared with a value that varies, so that only the true number will do. See [`crate::compile::TestedSlots`] for
+    /// all other tests.
     pub is_exact: bool,
 }
 

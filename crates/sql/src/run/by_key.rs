@@ -126,6 +126,7 @@ pub fn fetch(
         unvalidated,
         shown,
         has_locked_counter: false,
+        executed: None,
         locks_rows: false,
     }))
 }

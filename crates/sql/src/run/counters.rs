@@ -22,9 +22,10 @@ use tidemark_value::{Cast, CastContext, Numeric, Type, Value};
 use super::Machine;
 use super::expr::Values;
 use crate::catalog::{Table, TableColumn};
+use crate::compile::{Reading, TestedSlots};
 use crate::counters::{self, Counter, Shown};
 use crate::error::{Error, Result, fail, sqlstate};
-use crate::plan::{Change, Comparison, NumberUse, Scan, Write, WriteKind};
+use crate::plan::{Change, Comparison, NumberUse, Scan, Slot, Write, WriteKind};
 use crate::setting::{COUNTERS, changed};
 
 /// A call relies on the exact numbers of any further rows, since those that it shows travel with its transaction.
@@ -101,8 +102,15 @@ impl Machine<'_> {
         outcome
     }
 
-    fn is_exact(&self, used: &NumberUse) -> bool {
-        used.is_exact || self.tests_under_way > 0
+    /// For a number of the row that is at this slot.
+    fn is_exact(&self, (reading, row): (Reading, Slot), used: &NumberUse) -> bool {
+        used.is_exact || self.tests_under_way > 0 || self.is_tested(reading, row + used.column)
+    }
+
+    fn is_tested(&self, reading: Reading, slot: Slot) -> bool {
+        let (plan, is_inner) = (self.linkage.plan.as_deref().unwrap_or(self.plan), self.linkage.plan.is_some());
+        let tested = plan.tested[usize::from(is_inner)].get_or_init(|| TestedSlots::of(plan, is_inner));
+        tested.has(self.linkage.routine, reading, slot)
     }
 
     /// What will do instead of `summary`, for the rows of `scan` in the fragment of `key`, if they are copies and it shows a counter.
@@ -121,7 +129,7 @@ impl Machine<'_> {
     ) -> Result<Option<Summary>> {
         let mut relied_on = None;
         for (counter, used) in counters.iter().filter_map(|it| Some((it, scan.number(it.column)?))) {
-            if self.is_exact(used) {
+            if self.is_exact((Reading::Plain, scan.row), used) {
                 continue;
             }
             let mut narrower = counter.in_place_of_whole(relied_on.as_ref().unwrap_or(summary), used.stored_as);
@@ -136,7 +144,7 @@ impl Machine<'_> {
     /// Puts the numbers that are to be shown into the row that `scan` has just read. If that `is_summary`, it has no true ones.
     #[inline(never)]
     pub fn show_scanned(&mut self, scan: &Scan, key: &[u8], is_summary: bool) -> Result {
-        self.show_row(&scan.table, scan.row, &scan.numbers, key, is_summary)
+        self.show_row(&scan.table, (Reading::Plain, scan.row), &scan.numbers, key, is_summary)
     }
 
     /// The row that `write` returns. One that it has deleted has no offset, and must not get one.
@@ -150,7 +158,7 @@ impl Machine<'_> {
             return self.values(&write.returning, returned);
         }
         let (key, mut truth) = (self.encode_key(write)?, Values::from(self.row(write)));
-        self.show_row(&write.table, write.row, &write.returned_numbers, &key, false)?;
+        self.show_row(&write.table, (Reading::Returning, write.row), &write.returned_numbers, &key, false)?;
         self.values(&write.returning, returned)?;
         self.set_row(write.row, &mut truth);
         Ok(())
@@ -163,7 +171,7 @@ impl Machine<'_> {
                 .counters_of(&scan.table)?
                 .iter()
                 .filter_map(|it| scan.number(it.column))
-                .any(|used| !self.is_exact(used));
+                .any(|used| !self.is_exact((Reading::Plain, scan.row), used));
         self.counting.iter_mut().for_each(|counting| counting.has_locked_row |= shows_counter);
         Ok(!shows_counter)
     }
@@ -180,6 +188,9 @@ impl Machine<'_> {
     ) -> Result<Assigned> {
         let (offsets, mut truth) = (self.offsets(key), Values::new());
         let is_exact = !offsets.is_empty() && self.counters_of(&write.table)?.is_empty();
+        if offsets.iter().any(|offset| self.is_tested(Reading::Assigning, write.row + offset.column)) && !is_exact {
+            return Err(self.counter_conflict());
+        }
         if !offsets.is_empty() {
             let row = self.access.get(key)?.ok_or_else(|| self.counter_conflict())?;
             truth = numbers_in(&write.table, &row.value)?;
@@ -230,7 +241,14 @@ impl Machine<'_> {
             .into()
     }
 
-    fn show_row(&mut self, table: &Table, row: usize, uses: &[NumberUse], key: &[u8], is_summary: bool) -> Result {
+    fn show_row(
+        &mut self,
+        table: &Table,
+        (reading, row): (Reading, Slot),
+        uses: &[NumberUse],
+        key: &[u8],
+        is_summary: bool,
+    ) -> Result {
         let counters = self.counters_of(table)?;
         if counters.is_empty() {
             let is_moved = self.offsets(key).iter().any(|it| uses.iter().any(|used| used.column == it.column));
@@ -240,7 +258,7 @@ impl Machine<'_> {
         for counter in counters {
             let Some(used) = uses.iter().find(|used| used.column == counter.column) else { continue };
             let (read, comparisons) = (self.slot(row + counter.column).clone(), self.comparisons(used)?);
-            let is_exact = self.is_exact(used);
+            let is_exact = self.is_exact((reading, row), used);
             let may_stand_in = |shown: &Value| {
                 let agrees =
                     |(how, other): &(Comparison, Value)| how.holds(shown.cmp(other)) == how.holds(read.cmp(other));

@@ -83,14 +83,19 @@ impl<'run> Machine<'run> {
         let fetch = |machine: &mut Self, sink: Sink<'_, 'run>| machine.run_executed(dynamic, last, sink);
         let description = &last.plan.description;
         let shows_progress = !last.plan.routines.is_empty() || description.draws || description.locks_rows;
-        if !(fetching == Fetching::InBatches
-            && shows_progress
-            && matches!(last.plan.action, Action::Data(Data::Select(_))))
-        {
-            return self.fetch_first(turns, (data, fetching), fetch, &assign, set);
-        }
-        // The body may write while it is still reading.
-        self.fetch_lazily(turns, |machine, sink| machine.with_snapshot(|machine| fetch(machine, sink)), &assign, set)
+        let is_query = matches!(last.plan.action, Action::Data(Data::Select(_)));
+        self.reading(is_query.then_some(&last.plan), |machine| {
+            if !(fetching == Fetching::InBatches && shows_progress && is_query) {
+                return machine.fetch_first(turns, (data, fetching), fetch, &assign, set);
+            }
+            // The body may write while it is still reading.
+            machine.fetch_lazily(
+                turns,
+                |machine, sink| machine.with_snapshot(|machine| fetch(machine, sink)),
+                &assign,
+                set,
+            )
+        })
     }
 
     /// The body may change the variables and the rows that the `statement` reads, so that runs to its end before the first turn.

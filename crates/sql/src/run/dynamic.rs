@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_value::{Cast, CastContext, Record, Value};
+use tidemark_value::{Cast, CastContext, Record, SessionFacts, Value};
 
 use super::expr::Values;
 use super::memory::Buffer;
@@ -15,13 +15,15 @@ use crate::catalog::Catalog;
 use crate::compile::{Late, shape_of};
 use crate::ddl::temporary::is_named;
 use crate::error::{Error, Result, fail, sqlstate, syntax_error, too_complex, unsupported};
-use crate::plan::{Action, Dynamic, Plan, RowsAllowed, Taker, Taking};
+use crate::plan::{Action, Data, Dynamic, Head, Plan, RowsAllowed, Step, Taker, Taking};
 use crate::syntax::scan;
-use crate::{Column, Group, Tag, stack};
+use crate::{Column, Group, Tag, outline, stack};
 
 /// One statement of an `EXECUTE`, with the first values of its frame.
 pub struct Executed {
     pub plan: Arc<Plan>,
+    /// For the audit log, if it changes the schema or roles.
+    logged: Option<String>,
     frame: Vec<Value>,
 }
 
@@ -45,15 +47,40 @@ impl<'run> Machine<'run> {
     pub fn late_step(&mut self, late: &Late, set: &mut Buffer) -> Result<Flow> {
         self.spend(64)?;
         let end = self.frame + self.frame_slots;
-        let plan = self.engine().late_plan(late, &self.slots[self.frame..end], self.access)?;
+        let plan = self.engine().late_plan(late, &self.slots[self.frame..end], self.may_define(), self.access)?;
         let Action::Do(steps) = &plan.action else { unreachable!("a late step is compiled to steps") };
         // The query of a loop around it has its frame there.
         let above = self.slots.split_off(end);
         self.late_depth += 1;
-        let flow = self.in_plan(&plan, self.frame, |machine| machine.steps(steps, set));
+        let is_reading = |step: &Step| match step {
+            Step::Loop { head, .. } => {
+                matches!(&**head, Head::Rows(rows, _) | Head::Cursor(rows) if matches!(rows.statement, Data::Select(_)))
+            }
+            other => matches!(other, Step::Run(..)) && !plan.routines.is_empty(),
+        };
+        let flow = self.reading(steps.iter().any(is_reading).then_some(&plan), |machine| {
+            machine.in_plan(&plan, machine.frame, |machine| machine.steps(steps, set))
+        });
         self.late_depth -= 1;
         self.slots.extend(above);
         flow
+    }
+
+    /// Sessions and the audit log know only a `DO` for a statement whose functions may change the schema.
+    fn may_define(&self) -> bool {
+        matches!(self.plan.action, Action::Do(_))
+    }
+
+    /// While `run` goes through the rows of a `query`, DDL is refused on its tables as on those of a cursor.
+    pub fn reading<T>(&mut self, query: Option<&Arc<Plan>>, run: impl FnOnce(&mut Self) -> T) -> T {
+        let Some(query) = query.filter(|_| self.may_define()) else { return run(self) };
+        let SessionFacts { tables_in_use: names, cursor_tables: tables, .. } = &mut self.context.session;
+        let all_names = names.iter().chain(query.description.tables.iter().map(|(name, _)| name)).cloned().collect();
+        let all_tables = tables.iter().chain(&query.description.tables).cloned().collect();
+        let outer = (std::mem::replace(names, all_names), std::mem::replace(tables, all_tables));
+        let outcome = run(self);
+        (self.context.session.tables_in_use, self.context.session.cursor_tables) = outer;
+        outcome
     }
 
     /// `EXECUTE ... INTO`.
@@ -101,14 +128,14 @@ impl<'run> Machine<'run> {
 
     fn prepare_executed(&mut self, dynamic: &Dynamic, statement: &str, arguments: &[Value]) -> Result<Executed> {
         self.settle()?;
-        let (engine, mut frame) = (self.engine(), Vec::new());
+        let (engine, may_define, mut frame) = (self.engine(), self.may_define(), Vec::new());
         let plan = match dynamic.visible.as_ref().filter(|it| it.may_be_in(statement)) {
-            None => engine.plan(statement, &dynamic.types, self.access),
+            None => engine.executed_plan(statement, &dynamic.types, may_define, self.access),
             Some(visible) => {
                 self.spend(self.frame_slots)?;
                 frame.extend_from_slice(&self.slots[self.frame..][..self.frame_slots]);
                 let compiled = visible.compile(statement, &dynamic.types, self.frame_slots, self.access);
-                compiled.and_then(|it| engine.link(it, None, self.access)).map(Arc::new)
+                compiled.and_then(|it| engine.link(it, None, may_define, self.access)).map(Arc::new)
             }
         };
         let plan = Error::apart(plan)?;
@@ -121,13 +148,13 @@ impl<'run> Machine<'run> {
         let missing = || fail(sqlstate::UNDEFINED_PARAMETER, format!("there is no parameter ${count}"));
         frame.extend_from_slice(arguments.get(..count).ok_or_else(missing)?);
         self.require_executable(&plan, statement)?;
-        Ok(Executed { plan, frame })
+        Ok(Executed { logged: plan.action.defines().then(|| outline::for_log(statement)), plan, frame })
     }
 
     pub fn run_executed(
         &mut self,
         dynamic: &Dynamic,
-        Executed { plan, frame }: &Executed,
+        Executed { plan, logged, frame }: &Executed,
         sink: Sink<'_, 'run>,
     ) -> Result {
         let first = self.slots.len();
@@ -141,6 +168,7 @@ impl<'run> Machine<'run> {
         });
         self.slots.truncate(first);
         self.set(dynamic.row_count, count?.cast_signed());
+        logged.iter().for_each(|statement| outline::add_executed(statement, self.executed.get_or_insert_default()));
         if !self.unvalidated.is_empty() {
             return Err(fail(sqlstate::INTERNAL_ERROR, "a constraint awaits its validation").into());
         }
@@ -189,8 +217,7 @@ impl<'run> Machine<'run> {
             }
             _ if !plan.action.defines() => Ok(()),
             _ if self.level != Group::Administrator => Err(Group::Administrator.denied().into()),
-            // Sessions and the audit log know only those for statements that may change the schema.
-            _ if !matches!(self.plan.action, Action::Do(_)) => refuse(
+            _ if !self.may_define() => refuse(
                 "DDL in a function that is not called from DO",
                 "Write DO $$ BEGIN PERFORM f(); END $$, or CALL the procedure there.",
             ),

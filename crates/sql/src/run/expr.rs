@@ -104,9 +104,6 @@ impl Machine<'_> {
             | Expr::Quantified { .. } => self.truth(expr).map(Value::from),
             Expr::Builtin(builtin) => self.builtin(builtin),
             Expr::Intrinsic(intrinsic) => self.intrinsic(intrinsic),
-            Expr::Call { callee, arguments, is_tested, .. } if is_tested.get() => {
-                self.testing(|machine| machine.call_for_value(*callee as usize, arguments))
-            }
             Expr::Call { callee, arguments, .. } => self.call_for_value(*callee as usize, arguments),
             Expr::System(function, arguments) => self.system_call(function, arguments),
             Expr::Cast(cast, operand) => {
@@ -233,13 +230,9 @@ impl Machine<'_> {
 
     #[inline(never)]
     fn memoized(&mut self, subquery: &Subquery) -> Result<Value> {
-        let run = |machine: &mut Self| match subquery.is_tested.get() {
-            true => machine.testing(|machine| machine.subquery(subquery)),
-            false => machine.subquery(subquery),
-        };
-        let Some(memo) = subquery.memo else { return run(self) };
+        let Some(memo) = subquery.memo else { return self.subquery(subquery) };
         if self.slot(memo).is_null() {
-            let value = run(self)?;
+            let value = self.subquery(subquery)?;
             self.set(memo, true);
             self.set(memo + 1, value);
         }

@@ -13,8 +13,8 @@ pub type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [V
 
 impl<'run> Machine<'run> {
     pub fn generate(&mut self, generator: &Generator, arguments: &[Expr], offer: Offer<'_, 'run>) -> Result {
-        if let Generator::Routine { callee, is_listed, is_tested } = *generator {
-            return self.rows_of_routine(callee, is_listed, is_tested, arguments, offer);
+        if let Generator::Routine { callee, is_listed } = *generator {
+            return self.rows_of_routine(callee, is_listed, arguments, offer);
         } else if let Generator::Spread(source, shapes) = generator {
             return self.generate(source, arguments, &mut |machine, row| {
                 let mut fields = machine.fields_of(row, shapes)?;
@@ -102,13 +102,11 @@ impl<'run> Machine<'run> {
         &mut self,
         callee: usize,
         is_listed: bool,
-        is_tested: bool,
         arguments: &[Expr],
         offer: Offer<'_, 'run>,
     ) -> Result {
         let effects_before = self.effects_and_draws();
-        let call = |machine: &mut Self| machine.call_for_rows(callee, arguments);
-        let mut result = if is_tested { self.testing(call) } else { call(self) }?;
+        let mut result = self.call_for_rows(callee, arguments)?;
         let (routine, _) = self.linkage.callee(self.plan, callee);
         let needs_all_rows = is_listed && routine.calls_lazily && self.effects_and_draws() > effects_before;
         for row in &mut result.rows {

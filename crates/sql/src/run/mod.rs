@@ -194,6 +194,8 @@ struct Machine<'run> {
     notices: Vec<Notice>,
     notices_held: Held<'run>,
     unvalidated: Vec<Validation>,
+    /// See [`Answer::executed`].
+    executed: Option<String>,
     /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
     compared: Option<RowVersion>,
     /// How many more rows of the result the client is sure to fetch, if it has set a limit.
@@ -318,7 +320,7 @@ pub fn run(
     ran?;
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    let Machine { notices, unvalidated, spool, cut, counting, locks_rows, .. } = machine;
+    let Machine { notices, unvalidated, spool, cut, counting, locks_rows, executed, .. } = machine;
     let has_locked_counter = counting.as_ref().is_some_and(|it| it.has_locked_row);
     let shown = counting.and_then(|it| it.shown).filter(|it| !it.is_empty());
     let spool = spool.map(|mut spool| spool.flush().map(|_| Arc::from(spool))).transpose()?;
@@ -334,6 +336,7 @@ pub fn run(
         shown,
         has_locked_counter,
         locks_rows,
+        executed,
     })
 }
 
@@ -402,6 +405,8 @@ pub fn bare_plan(frame_slots: usize) -> Plan {
         wear: vec![],
         streamed_tables: vec![],
         inferred_from: Default::default(),
+        tested: Default::default(),
+        is_dynamic: false,
         bytes: 0,
     }
 }
@@ -471,6 +476,7 @@ impl<'run> Machine<'run> {
             notices: Vec::new(),
             notices_held: Held::new(memory),
             unvalidated: Vec::new(),
+            executed: None,
             compared: None,
             rows_left: None,
             call_number: 0,

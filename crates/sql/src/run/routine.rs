@@ -182,7 +182,11 @@ impl<'run> Machine<'run> {
             }
             Step::Run(rows, allowed) => self.run_into(rows, *allowed)?,
             Step::If { arms, otherwise } => {
-                for (condition, steps) in arms {
+                for (at, (condition, steps)) in arms.iter().enumerate() {
+                    // An earlier condition may have run DDL.
+                    if at > 0 {
+                        self.require_current()?;
+                    }
                     if self.is_true(condition)? {
                         return self.steps(steps, set);
                     }

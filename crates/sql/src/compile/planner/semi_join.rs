@@ -153,18 +153,7 @@ impl Compiler<'_> {
         let uses = self.plan(&mut select, if kind == SubqueryKind::Exists { 1.0 } else { f64::INFINITY })?;
         let memo = outer.is_empty().then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
-        let is_tested = crate::plan::Tested::default();
-        is_tested.note(crate::plan::Purpose::TESTED);
-        Ok(Expr::Subquery(Arc::new(Subquery {
-            kind,
-            select,
-            casts: vec![],
-            outer,
-            uses,
-            volatile: false,
-            is_tested,
-            memo,
-        })))
+        Ok(Expr::Subquery(Arc::new(Subquery { kind, select, casts: vec![], outer, uses, volatile: false, memo })))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Takes out of a finished plan whatever nobody reads: the outputs of subqueries, aggregates, and the columns that are decoded or hashed.
 //!
 //! It goes from the outputs down, and through a join from its last input to its first. So when it comes to a source, it has seen
-//! every use of that source's row, and knows which of them are [tests](Purpose).
+//! every use of that source's row, and knows which of them show a value, and do not only test it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,14 +12,12 @@ use super::ways::covers;
 use crate::catalog::Table;
 use crate::compile::Compiler;
 use crate::compile::summary::{comparison_of, needs, numbers};
-use crate::plan::{Expr, Generator, Input, NumberUse, Purpose, Scan, Select, SetCall, Slot, Source, Use};
+use crate::plan::{Expr, Generator, Input, NumberUse, Scan, Select, SetCall, Slot, Source, Use};
 use crate::stack;
 use crate::syntax::tree::SetOperator;
 
 /// Where `new_row` is among the columns of `tidemark.changes`.
 const NEW_ROW_COLUMN: usize = 4;
-/// Of a value that goes where it is not followed.
-const UNKNOWN: Purpose = Purpose { is_shown: true, is_tested: true };
 
 struct Trimmer {
     uses: BTreeMap<Slot, Vec<Use>>,
@@ -47,14 +45,14 @@ impl Compiler<'_> {
 
     pub(super) fn trim_bare_join(&self, inputs: &mut [Input], used: &[Slot], written_row: Option<Slot>) {
         let mut trimmer = Trimmer { written_row, ..self.trimmer() };
-        trimmer.note_slots(used, Purpose::SHOWN);
+        trimmer.note_slots(used, true);
         trimmer.inputs(inputs, None);
     }
 
     /// Those that the `RETURNING` of a write shows, whose row is at this slot.
     pub(in crate::compile) fn returned_numbers(&self, table: &Table, row: Slot, returning: &[Expr]) -> Vec<NumberUse> {
         let mut trimmer = self.trimmer();
-        returning.iter().for_each(|expr| trimmer.note(expr, Purpose::SHOWN));
+        returning.iter().for_each(|expr| trimmer.note(expr, true));
         numbers(table, &|column| trimmer.uses.get(&(row + column)).map_or(&[][..], Vec::as_slice), &|_| true)
     }
 
@@ -81,29 +79,26 @@ impl Trimmer {
         stack::with_stack(|| self.source(&mut select.source, &select.row, known_below));
     }
 
-    /// Each expression comes after those that read its result, whose purpose it takes on.
+    /// Each expression comes after those that read its result, and is shown if that is.
     fn note_exprs(&mut self, select: &Select, row: Option<Slot>) {
         let late = select.late.iter().flat_map(|late| &late.outputs).map(|(at, output)| (*at, output));
         for (at, output) in select.outputs.iter().enumerate().chain(late) {
-            let purpose = row.filter(|_| at < select.width).map_or(Purpose::SHOWN, |row| self.purpose_of(row + at));
-            self.note(output, purpose);
+            self.note(output, row.filter(|_| at < select.width).is_none_or(|row| self.is_shown(row + at)));
         }
-        select.leading.iter().for_each(|key| self.note(key, Purpose::SHOWN));
+        select.leading.iter().for_each(|key| self.note(key, true));
         let having = select.grouping.iter().flat_map(|it| &it.having);
         self.note_tests(select.filter.iter().chain(select.guard.as_deref()).chain(having));
         self.note_tests(select.limit.iter().chain(&select.offset));
         if let Some(expansion) = &select.expansion {
             self.note_sets(&expansion.sets);
-            // They reach the outputs by slots of their own.
-            let purpose = row.map_or(Purpose::SHOWN, |row| self.purpose_of_any(row..row + select.width));
-            expansion.windows.iter().flat_map(|it| &it.inputs).for_each(|expr| self.note(expr, purpose));
+            expansion.windows.iter().flat_map(|it| &it.inputs).for_each(|expr| self.note(expr, true));
         }
         if let Some(grouping) = &select.grouping {
             for (key, slot) in &grouping.keys {
-                self.note(key, self.purpose_of(*slot));
+                self.note(key, self.is_shown(*slot));
             }
             for call in &grouping.aggregates {
-                call.arguments.iter().for_each(|expr| self.note(expr, self.purpose_of(call.result)));
+                call.arguments.iter().for_each(|expr| self.note(expr, self.is_shown(call.result)));
                 self.note_tests(&call.filter);
             }
             self.note_sets(&grouping.sets);
@@ -111,10 +106,7 @@ impl Trimmer {
     }
 
     fn note_sets(&mut self, sets: &[Vec<SetCall>]) {
-        for call in sets.iter().rev().flatten() {
-            let purpose = self.purpose_of_any(call.row.clone());
-            call.arguments.iter().for_each(|expr| self.note(expr, purpose));
-        }
+        sets.iter().flatten().flat_map(|call| &call.arguments).for_each(|expr| self.note(expr, true));
     }
 
     /// The slots in `known_below` keep their values while the source's rows are in use. Without it, those are needed whole.
@@ -126,13 +118,13 @@ impl Trimmer {
             Source::Select(select) => self.query(select, Some(row.start)),
             Source::Combination(both) => {
                 if both.operator != SetOperator::Union {
-                    self.note_slots(&Vec::from_iter(row.clone()), Purpose::TESTED);
+                    self.note_slots(&Vec::from_iter(row.clone()), false);
                 }
                 both.branches.iter_mut().for_each(|branch| self.query(&mut branch.select, Some(row.start)))
             }
             Source::Values(rows) => {
                 for (slot, expr) in rows.iter().flat_map(|exprs| row.clone().zip(exprs)) {
-                    self.note(expr, self.purpose_of(slot));
+                    self.note(expr, self.is_shown(slot));
                 }
             }
             Source::Function { generator, arguments, .. } => {
@@ -140,9 +132,7 @@ impl Trimmer {
                 if let Generator::Changes { with_rows } = generator {
                     *with_rows = self.uses.contains_key(&(row.start + NEW_ROW_COLUMN));
                 }
-                let purpose = self.purpose_of_any(row.clone());
-                generator.note_purpose(purpose);
-                arguments.iter().for_each(|expr| self.note(expr, purpose));
+                arguments.iter().for_each(|expr| self.note(expr, true));
             }
             Source::Join(inputs) => self.inputs(inputs, known_below),
             Source::FullJoin(join) => {
@@ -150,9 +140,9 @@ impl Trimmer {
                 join.sides.iter_mut().rev().for_each(|side| self.inputs(side, known_below));
                 join.columns = join.sides.each_ref().map(|side| columns_of(side));
             }
-            Source::Stored(stored) => self.note_slots(&stored.outer, UNKNOWN),
-            Source::Recursive(recursion) => self.note_slots(&recursion.outer, UNKNOWN),
-            Source::Working(slot) => self.note_slots(&[*slot], UNKNOWN),
+            Source::Stored(stored) => self.note_slots(&stored.outer, true),
+            Source::Recursive(recursion) => self.note_slots(&recursion.outer, true),
+            Source::Working(slot) => self.note_slots(&[*slot], true),
         }
     }
 
@@ -199,57 +189,48 @@ impl Trimmer {
     }
 
     /// A value that nothing is known to read may still be sorted by, or made distinct.
-    fn purpose_of(&self, slot: Slot) -> Purpose {
-        self.uses.get(&slot).into_iter().flatten().map(|one| one.purpose).reduce(Purpose::or).unwrap_or(Purpose::SHOWN)
+    fn is_shown(&self, slot: Slot) -> bool {
+        self.uses.get(&slot).is_none_or(|uses| uses.iter().any(|one| one.is_shown))
     }
 
-    fn purpose_of_any(&self, slots: Range<Slot>) -> Purpose {
-        slots.map(|slot| self.purpose_of(slot)).fold(Purpose::SHOWN, Purpose::or)
-    }
-
-    fn note_slots(&mut self, slots: &[Slot], purpose: Purpose) {
-        slots.iter().for_each(|&slot| self.add(Use { slot, compared: None, purpose }));
+    fn note_slots(&mut self, slots: &[Slot], is_shown: bool) {
+        slots.iter().for_each(|&slot| self.add(Use { slot, compared: None, is_shown, is_operand: false }));
     }
 
     fn note_tests<'plan>(&mut self, exprs: impl IntoIterator<Item = &'plan Expr>) {
-        exprs.into_iter().for_each(|expr| self.note(expr, Purpose::TESTED));
+        exprs.into_iter().for_each(|expr| self.note(expr, false));
     }
 
-    fn note(&mut self, expr: &Expr, purpose: Purpose) {
-        let purpose = match expr {
-            Expr::Slot(slot) => return self.note_slots(&[*slot], purpose),
+    fn note(&mut self, expr: &Expr, is_shown: bool) {
+        let is_shown = match expr {
+            Expr::Slot(slot) => return self.note_slots(&[*slot], is_shown),
+            // What it shows goes wherever its value goes.
             Expr::Subquery(subquery) => {
-                subquery.is_tested.note(purpose);
-                for one in &subquery.uses {
-                    // What it shows goes wherever its value goes.
-                    let passed_on = if one.purpose.is_shown { purpose } else { Purpose::default() };
-                    self.add(Use { purpose: passed_on.or(Purpose { is_shown: false, ..one.purpose }), ..one.clone() });
-                }
-                return;
+                return subquery
+                    .uses
+                    .iter()
+                    .for_each(|one| self.add(Use { is_shown: is_shown && one.is_shown, ..one.clone() }));
             }
             Expr::Let(slot, operands) => {
                 self.bound.insert(*slot);
-                self.note(&operands[1], purpose);
-                return self.note(&operands[0], self.purpose_of(*slot));
+                self.note(&operands[1], is_shown);
+                return self.note(&operands[0], self.is_shown(*slot));
             }
             Expr::Quantified { element, .. } => {
                 self.bound.insert(*element);
-                Purpose::TESTED
+                false
             }
-            Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::RowMember(_) => Purpose::TESTED,
-            Expr::And(_) | Expr::Or(_) | Expr::Not(_) => Purpose::TESTED,
-            Expr::Call { is_tested, .. } => {
-                is_tested.note(purpose);
-                purpose
-            }
-            _ => purpose,
+            Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::RowMember(_) => false,
+            Expr::And(_) | Expr::Or(_) | Expr::Not(_) => false,
+            _ => is_shown,
         };
         for (at, child) in expr.children().iter().enumerate() {
             let is_condition = matches!(expr, Expr::Case(parts) if at % 2 == 0 && at + 1 < parts.len());
-            let purpose = if is_condition { Purpose::TESTED } else { purpose };
+            let (is_shown, compared) =
+                (is_shown && !is_condition, child.as_slot().and_then(|_| comparison_of(expr, at)));
             match child.as_slot() {
-                Some(slot) => self.add(Use { slot, compared: comparison_of(expr, at), purpose }),
-                None => self.note(child, purpose),
+                Some(slot) => self.add(Use { slot, is_operand: compared.is_some(), compared, is_shown }),
+                None => self.note(child, is_shown),
             }
         }
     }
@@ -259,7 +240,9 @@ impl Trimmer {
         // One use of the whole value stands for all, and goes first.
         match uses.first_mut().filter(|first| first.compared.is_none()) {
             _ if one.compared.is_some() => uses.push(one),
-            Some(first) => first.purpose = first.purpose.or(one.purpose),
+            Some(first) => {
+                (first.is_shown, first.is_operand) = (first.is_shown | one.is_shown, first.is_operand | one.is_operand)
+            }
             None => uses.insert(0, one),
         }
     }

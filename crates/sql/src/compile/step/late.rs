@@ -1,4 +1,4 @@
-//! The bodies that have `EXECUTE` or DDL in them.
+//! The bodies that have `EXECUTE` or DDL in them, and under a `DO` those that call such a body.
 //!
 //! A step of such a body may name a table that an earlier step has made, or a field of a row that only the run has given a shape.
 //! So each is compiled when it is reached, as PostgreSQL does with all. It sees the variables of the steps around it, and its own
@@ -11,6 +11,7 @@ use tidemark_base::Access;
 use tidemark_value::{Shape, Type, Value};
 
 use super::{Body, Enclosing, Returns};
+use crate::Description;
 use crate::compile::trigger::transition_name;
 use crate::compile::variable::{Kind, Place, Variable};
 use crate::compile::{Compiled, Compiler};
@@ -117,7 +118,8 @@ impl Late {
         }
         let has_steps = matches!(*self.written, tree::Step::Block(_) | tree::Step::If { .. } | tree::Step::Loop { .. });
         compiler.unit.bytes += if has_steps { around.body_bytes } else { 0 };
-        Ok(Compiled { action: Action::Do(steps), description: Default::default(), unit: compiler.finish("") })
+        let description = Description { tables: std::mem::take(&mut compiler.table_names), ..Description::default() };
+        Ok(Compiled { action: Action::Do(steps), description, unit: compiler.finish("") })
     }
 }
 

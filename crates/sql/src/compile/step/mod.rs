@@ -67,7 +67,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let found = compiler.place("found", Type::Bool, Modifier::None);
         let (found_slot, row_count) = (found.slot, compiler.allocate(1));
         compiler.declare("found", None, Kind::Scalar(found));
-        let late = block.is_dynamic().then_some(block.bytes);
+        let late = (compiler.is_late || block.is_dynamic()).then_some(block.bytes);
         if let Some(bytes) = late {
             compiler.may_do_anything();
             compiler.unit.bytes += bytes;

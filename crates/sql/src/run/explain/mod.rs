@@ -277,7 +277,9 @@ impl Explainer<'_, '_, '_> {
         let frame = std::mem::replace(&mut self.machine.frame, self.machine.slots.len());
         self.machine.slots.resize(self.machine.frame + routine.unit.frame_slots, Value::Null);
         let caller = (std::mem::replace(&mut self.links, links), std::mem::take(&mut self.known_slots));
+        let callers_place = self.machine.linkage.routine.replace(at);
         self.node(&format!("Call of {}", routine.title), |this| this.steps(&routine.body))?;
+        self.machine.linkage.routine = callers_place;
         self.machine.slots.truncate(std::mem::replace(&mut self.machine.frame, frame));
         (self.links, self.known_slots) = caller;
         Ok(())
