@@ -1,12 +1,16 @@
 # A flat UNION of about 64 queries is too complex
 
-**Open.** Found by an independent test of the clients. Nothing takes effect.
+Found by an independent test of the clients. Nothing takes effect.
 
-**How it shows.** A chain of 100 `UNION ALL` gets `54001`. PostgreSQL 15 runs it, and Django's own suite has one of 101.
+**How it showed.** A chain of 100 `UNION ALL` gets `54001`. PostgreSQL 15 runs it, and Django's own suite has one of 101.
 
 **Cause.** The chain is a tree that leans left, and each level is a query, which counts as 4 of the 256 levels (`select` in `sql/src/syntax/lower/query.rs`).
 
-**Why it stays.** No fix was built. That count bounds the stack for cloning and dropping a plan, and an overflow would end the node. Balancing the tree changes how types are resolved, which goes pair by pair from the left.
-A fix needs a plan whose union has a list of branches.
+**Fix.** Each further link of a chain counts as 1, like any operator, so about 250 pass. The tree keeps its shape, since types are resolved pair by pair from the left.
+That count bounded the stack, so the passes over such a tree now make sure of their own.
 
-**Test.** `tests/defects/sql/flat_union_of_64_is_too_complex.py`, which is expected to fail.
+**Left.** PostgreSQL runs thousands. That needs a plan whose union has a list of branches.
+
+**Cost.** None.
+
+**Test.** `tests/defects/sql/flat_union_of_64_is_too_complex.py`, and a test in `crates/sql/tests/engine/limits.rs`, which tries the longest chain on stacks of many sizes.

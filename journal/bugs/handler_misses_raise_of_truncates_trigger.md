@@ -6,8 +6,10 @@
 
 **Cause.** Those triggers run apart from the block's machine, and nothing passes back that the code was raised.
 
-**Fix.** None yet.
+**Fix.** A statement that DDL runs tells its caller the code that was raised.
+
+**Siblings.** A function in the `USING` of a rewrite, and one in the query of a new materialized view.
 
 **Cost.** None.
 
-**Test.** `tests/defects/sql/handler_misses_raise_of_truncates_trigger.py`, which is expected to fail.
+**Test.** `tests/defects/sql/handler_misses_raise_of_truncates_trigger.py`, and `tests/sql/called_ddl.slt`.

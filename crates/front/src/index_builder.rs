@@ -14,12 +14,13 @@ use tidemark_base::{Moment, encoding};
 use tidemark_core::{Outcome, Refusal};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_session::{errors, validation_step};
-use tidemark_sql::{ALL_ROWS, UnbuiltPart, Validation, ValidationStep, unbuilt_indexes};
+use tidemark_sql::{ALL_ROWS, UnbuiltPart, Validation, ValidationStep, unfinished_indexes};
 use tidemark_value::{SqlError, Timestamp, Type, Value, sqlstate};
 use tokio::time::sleep;
 
 use crate::Backend;
 use crate::looks::{Lookout, next_look};
+use crate::registry::Registry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A page writes as much as a hundred bookings do, on every node that holds the rows. So a step has one page at a site
@@ -35,7 +36,7 @@ const TURN: Duration = Duration::from_millis(500);
 const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3, $4)";
 
 /// Never returns. `new_index` tells it that one of this node's clients has just made an index.
-pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<tokio::sync::Notify>) {
+pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<tokio::sync::Notify>, registry: Arc<Registry>) {
     let (mut load, mut refused_since) = (Load::default(), BTreeMap::new());
     // The parts of which a step has run out of time, as one may with a costly rule. They go on a page at a time.
     let (mut slow, mut lookout) = (BTreeSet::new(), Lookout::default());
@@ -49,7 +50,11 @@ pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<tokio::sync
             }
         }
         load.measure(&*backend);
-        let parts = lookout.list(backend.view().as_deref(), || backend.list(unbuilt_indexes));
+        let parts = lookout.list(backend.view().as_deref(), || {
+            let Some((parts, _)) = backend.read_newest(unfinished_indexes) else { return Vec::new() };
+            *registry.failed_indexes.lock() = parts.failed;
+            parts.unbuilt
+        });
         refused_since.retain(|part, _| parts.contains(part));
         slow.retain(|part| parts.contains(part));
         let mut resumed = std::mem::take(&mut interrupted);

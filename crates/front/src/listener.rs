@@ -66,7 +66,7 @@ pub async fn serve(
     let front = Arc::new(Front::new(backend, executor, config));
     // It ends when the set is dropped.
     let mut background = JoinSet::new();
-    background.spawn(build_indexes(front.backend.clone(), front.new_index.clone()));
+    background.spawn(build_indexes(front.backend.clone(), front.new_index.clone(), front.registry.clone()));
     background.spawn(clean_up_schema(front.backend.clone()));
     background.spawn(survey_foreign_keys(front.backend.clone()));
     background.spawn(tell_of_counters(front.backend.clone()));

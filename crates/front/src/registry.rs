@@ -39,6 +39,8 @@ pub struct Registry {
     is_draining: AtomicBool,
     wall_offset: Mutex<i64>,
     pub statements: Statements,
+    /// See [`tidemark_sql::UnfinishedIndexes::failed`], as of the builder's last look.
+    pub failed_indexes: Mutex<Vec<(String, String)>>,
 }
 
 /// Whose limit on connections has been reached.
@@ -109,6 +111,11 @@ impl Connections {
 
     pub fn count(&self) -> usize {
         self.0.count()
+    }
+
+    /// Each with its owner.
+    pub fn failed_indexes(&self) -> Vec<(String, String)> {
+        self.0.failed_indexes.lock().clone()
     }
 
     /// By function or verb.

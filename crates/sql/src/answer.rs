@@ -45,6 +45,8 @@ pub struct Description {
     pub tables: BTreeSet<(String, u32)>,
     /// For `COPY FROM`: the column that each parameter fills.
     pub copied_columns: Vec<String>,
+    /// And all that its table has.
+    pub table_columns: Vec<String>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

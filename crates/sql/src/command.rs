@@ -201,9 +201,13 @@ impl CopyOptions {
 }
 
 impl CopyColumns {
-    /// Takes the [`crate::Description::copied_columns`] of the statement.
-    pub fn bind(&mut self, names: &[String]) -> Result<(), SqlError> {
+    /// Takes the description of the statement.
+    pub fn bind(&mut self, description: &crate::Description) -> Result<(), SqlError> {
+        let names = &description.copied_columns;
         for (option, listed) in [("FORCE_NULL", &self.force_null), ("FORCE_NOT_NULL", &self.force_not_null)] {
+            if let Some(name) = listed.iter().find(|name| !description.table_columns.contains(name)) {
+                return Err(fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")));
+            }
             if let Some(name) = listed.iter().find(|name| !names.contains(name)) {
                 let message = format!("{option} column \"{name}\" not referenced by COPY");
                 return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message));

@@ -71,10 +71,23 @@ pub struct UnbuiltPart {
 /// The parts that this site should go on building. A group's part falls to its first member,
 /// without which no member can write anyway. Validations come first, as a statement is waiting for them.
 pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<UnbuiltPart>> {
+    unfinished_indexes(access).map(|parts| parts.unbuilt)
+}
+
+/// This site's parts.
+#[derive(Default)]
+pub struct UnfinishedIndexes {
+    /// See [`unbuilt_indexes`].
+    pub unbuilt: Vec<UnbuiltPart>,
+    /// Those of indexes in force that cannot hold one of their rows, as the names of the index and the owner.
+    pub failed: Vec<(String, String)>,
+}
+
+pub fn unfinished_indexes(access: &mut dyn Access) -> Result<UnfinishedIndexes> {
     let (placement, site) = (access.placement(), access.site());
     let built_here: Vec<_> =
         placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
-    let mut unbuilt = Vec::new();
+    let (mut unbuilt, mut failed) = (Vec::new(), Vec::new());
     for table in Catalog::new(access).tables()? {
         let mut owners = table.owners(access.placement());
         owners.retain(|owner| built_here.contains(owner));
@@ -87,10 +100,12 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<UnbuiltPart>> {
                 let (owner, is_validation) = (access.placement().owner_name(owner).to_owned(), index.is_validating());
                 let at = if is_validation { 0 } else { unbuilt.len() };
                 unbuilt.insert(at, UnbuiltPart { index: index.name.clone(), owner, is_validation });
+            } else if progress.stage == Stage::Failed && index.is_in_force() {
+                failed.push((index.name.clone(), access.placement().owner_name(owner).to_owned()));
             }
         }
     }
-    Ok(unbuilt)
+    Ok(UnfinishedIndexes { unbuilt, failed })
 }
 
 pub fn progress(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<Progress> {

@@ -5,6 +5,9 @@
 //! member's last writes, and restored rows may be older than a constraint. Until such rows are accepted, readers do without their
 //! entries, and the command that accepts them first goes through them with `tidemark.mend_indexes`.
 //!
+//! Releases before format 13 could leave the same harm in the tables that [`may_be_spoilt`], so `tidemark upgrade` goes through those
+//! with `tidemark.mend_older_indexes`.
+//!
 //! That follows the order of the keys. Each row gets the entries that it lacks, and then each entry that fits no row is removed.
 
 use std::sync::Arc;
@@ -13,11 +16,19 @@ use bytes::Bytes;
 use tidemark_base::{Access, Direction, Fragment, OwnerId, Row, Span};
 use tidemark_value::Value;
 
-use crate::catalog::{Catalog, Index, IndexEntry, Table};
+use crate::catalog::{Catalog, ForeignKey, Index, IndexEntry, Table, TableColumn};
 use crate::compile::has_domain;
 use crate::error::Result;
 use crate::indexing::{self, PAGE_ROWS, STEP_BYTES};
 use crate::run::{describe_entry, index_entry};
+
+/// Which rows to go through.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mended {
+    Incomplete,
+    /// Those of the tables that [`may_be_spoilt`].
+    Older,
+}
 
 /// What one step has done.
 pub struct Step {
@@ -31,16 +42,20 @@ pub struct Step {
 }
 
 /// Takes a step from the key `from` on, unless nothing is left for this site to do. A group's part falls to its first member.
-pub fn step(from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
+pub fn step(mended: Mended, from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
     let tables = Catalog::new(access).tables()?;
     let (placement, site) = (access.placement(), access.site());
     let mut parts = Vec::new();
     for table in &tables {
+        let is_suspect = mended == Mended::Older && may_be_spoilt(table, &tables);
         for owner in table.owners(placement) {
             let rows = Fragment { table: table.id, owner };
             // Rows from a backup are loaded under the table's constraints, but not under those of its domains.
             let has_domains = table.columns.iter().any(|it| has_domain(it.of, it.modifier));
-            let is_untried = placement.may_be_torn(rows) || has_domains && placement.withheld(rows).is_some();
+            let is_untried = match mended {
+                Mended::Incomplete => placement.may_be_torn(rows) || has_domains && placement.withheld(rows).is_some(),
+                Mended::Older => is_suspect && placement.withheld(rows).is_none(),
+            };
             if is_untried && placement.writers(owner).first() == Some(&site) {
                 let entries = |index: &Index| index.entries_in(Fragment { table: index.id, owner }.span());
                 parts.push((rows.span(), table, owner, None));
@@ -70,6 +85,24 @@ pub fn step(from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
         }
     }
     Ok(Some(step))
+}
+
+/// Whether what is stored or proved of it goes by an expression, a type of a user's or a generated column. Those could change under it.
+fn may_be_spoilt(table: &Table, all: &[Arc<Table>]) -> bool {
+    let is_own_type =
+        |it: &TableColumn| has_domain(it.of, it.modifier) || it.of.element().unwrap_or(it.of).user().is_some();
+    let has_generated_parent = |key: &ForeignKey| {
+        all.iter().any(|parent| parent.name == key.parent && has_generated_column(key, table, parent))
+    };
+    in_force(table).any(Index::has_texts)
+        || table.columns.iter().any(|it| it.generation.is_some() || is_own_type(it))
+        || table.foreign_keys.iter().any(has_generated_parent)
+}
+
+/// A rewrite could compute such a column again, and not try the key.
+pub fn has_generated_column(key: &ForeignKey, child: &Table, parent: &Table) -> bool {
+    let has_any = |table: &Table, columns: &[usize]| columns.iter().any(|&at| table.columns[at].generation.is_some());
+    has_any(child, &key.columns) || has_any(parent, &key.parent_columns)
 }
 
 /// A validation has ended with the loss, since it needs every site.

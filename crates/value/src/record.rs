@@ -181,6 +181,21 @@ impl Function {
         })
     }
 
+    /// The field of a `record` that has the name and the type of the second argument's only one.
+    pub fn named_field(field: Type) -> Self {
+        Self::lenient(vec![Type::record(); 2], field, Rate::Copy, |_, a| {
+            let (Value::Record(row), Value::Record(model)) = (&a[0], &a[1]) else { return Ok(Value::Null) };
+            let missing = || {
+                SqlError::new(
+                    sqlstate::UNDEFINED_COLUMN,
+                    format!("could not identify column \"{}\" in record data type", model.shape[0].name),
+                )
+            };
+            let at = row.shape.iter().position(|it| *it == model.shape[0]).ok_or_else(missing)?;
+            Ok(row.values.get(at).cloned().unwrap_or_default())
+        })
+    }
+
     /// `IS NULL` if the second argument is true, and otherwise `IS NOT NULL`.
     pub fn row_null_test(row: Type) -> Self {
         Self::lenient(vec![row, Type::Bool], Type::Bool, Rate::Constant, |_, a| {

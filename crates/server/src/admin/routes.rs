@@ -108,6 +108,7 @@ impl Admin {
             client_connections: self.clients.count(),
             peers,
             recent_writes: self.monitor.readings.recent(),
+            failed_indexes: self.clients.failed_indexes(),
             disk: *self.disk.borrow(),
             scrub: self.scrubber.status(),
             stalls: self.recorder.stalls().into_iter().map(|(cause, count)| (cause.name().to_owned(), count)).collect(),

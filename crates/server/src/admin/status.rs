@@ -38,6 +38,9 @@ pub struct NodeStatus {
     pub stalls: BTreeMap<String, u64>,
     #[serde(default)]
     pub recent_writes: RecentWrites,
+    /// The indexes that this site goes without, since they cannot hold one of an owner's rows. Each has that owner.
+    #[serde(default)]
+    pub failed_indexes: Vec<(String, String)>,
 }
 
 impl NodeStatus {

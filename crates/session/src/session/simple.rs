@@ -90,7 +90,7 @@ impl<H: Host> Session<H> {
         })?;
         let (parameters, mut options) = (description.parameters.clone(), options.clone());
         if let Some(columns) = &mut options.by_column {
-            columns.bind(&description.copied_columns)?;
+            columns.bind(&description)?;
         }
         let is_binary = options.format == CopyFormat::Binary;
         reply::copy_response(&mut self.replies.output, reply::COPY_IN, is_binary, parameters.len());

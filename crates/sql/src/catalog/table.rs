@@ -396,6 +396,11 @@ impl Table {
         self.primary_key().map_or(&[], |(_, columns)| columns)
     }
 
+    /// In words, what tells a `row` from the others.
+    pub fn describe_key(&self, row: &[Value]) -> String {
+        self.describe_values(if self.key_columns().is_empty() { &self.key } else { self.key_columns() }, row)
+    }
+
     /// Whether rows are stored by an internal row id. Any primary key is then an index.
     pub fn has_row_ids(&self) -> bool {
         self.declared_key.as_ref().is_some_and(Vec::is_empty)

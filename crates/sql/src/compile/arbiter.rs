@@ -1,7 +1,7 @@
 //! Which unique constraints an `ON CONFLICT` means.
 
 use super::Compiler;
-use super::implication::implies;
+use super::implication;
 use super::scope::{Relation, Scope};
 use super::write::writable_column;
 use crate::catalog::{Index, IndexForm, Table, own_name};
@@ -58,7 +58,7 @@ impl Compiler<'_> {
             index.formulas().map_or(exprs.is_empty(), |it| {
                 exprs.iter().all(|expr| it.expressions.iter().any(|own| it.is_same(own, expr, row)))
                     && it.expressions.iter().all(|own| exprs.iter().any(|expr| it.is_same(own, expr, row)))
-                    && implies(&Vec::from_iter(&predicate), it, row)
+                    && implication::names(predicate.as_ref(), it, row)
             })
         };
         let is_key = has_columns(table.key_columns()) && exprs.is_empty() && !table.has_row_ids();

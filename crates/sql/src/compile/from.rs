@@ -11,6 +11,7 @@ use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::{Dependency, Index, Privilege, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::indexing::unbuilt_part;
+use crate::mending::Mended;
 use crate::plan::{Expr, Generator, Intrinsic, Operation, Scan, Slot, Source};
 use crate::syntax::tree::{self, Name};
 use crate::{Column, syntax, system};
@@ -261,10 +262,11 @@ impl Compiler<'_> {
             let arguments = self.convert_arguments(arguments, &BUILD_INDEX_ARGUMENTS, missing)?;
             return Ok((Generator::BuildIndex, arguments, columns(&BUILD_INDEX)));
         }
-        if is_ours(name, "mend_indexes") {
+        let mends = [("mend_indexes", Mended::Incomplete), ("mend_older_indexes", Mended::Older)];
+        if let Some((_, mended)) = mends.into_iter().find(|it| is_ours(name, it.0)) {
             self.unit.writes = true;
             let arguments = self.convert_arguments(arguments, &[Type::Bytea], missing)?;
-            return Ok((Generator::MendIndexes, arguments, columns(&MEND_INDEXES)));
+            return Ok((Generator::MendIndexes(mended), arguments, columns(&MEND_INDEXES)));
         }
         match name.name.as_str() {
             "generate_series" if is_builtin_schema(name) => Ok(self.series(label, arguments, missing)?),

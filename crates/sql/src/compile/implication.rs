@@ -39,7 +39,24 @@ pub fn implies(terms: &[&Expr], formulas: &Formulas, row: Slot) -> bool {
     Prover { formulas, row, steps: 0 }.follows(&given, &Claim::that(predicate, true))
 }
 
+/// The same for the `WHERE` of an `ON CONFLICT`. One that is never true would imply anything, but names only an index that is like it.
+pub fn names(condition: Option<&Expr>, formulas: &Formulas, row: Slot) -> bool {
+    let is_never_true = |expr: &Expr| Claim::that(expr, true).is_never_true();
+    match condition {
+        Some(condition) if is_never_true(condition) => formulas.predicate.as_ref().is_none_or(is_never_true),
+        _ => implies(&Vec::from_iter(condition), formulas, row),
+    }
+}
+
 impl<'expr> Claim<'expr> {
+    fn is_never_true(&self) -> bool {
+        match self {
+            Self::All(parts) => parts.iter().any(Self::is_never_true),
+            Self::Any(parts) => parts.iter().all(Self::is_never_true),
+            _ => false,
+        }
+    }
+
     /// That `expr` is true, or that it is false.
     fn that(expr: &'expr Expr, truth: bool) -> Self {
         let join = |is_all, parts| if is_all { Self::All(parts) } else { Self::Any(parts) };

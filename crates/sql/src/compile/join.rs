@@ -82,7 +82,7 @@ impl Compiler<'_> {
         let (source, relation) = self.from(written)?;
         self.unit.reads_node |= matches!(&source, Source::Function { generator, .. } if !generator.is_pure());
         let writes =
-            matches!(source, Source::Function { generator: Generator::BuildIndex | Generator::MendIndexes, .. });
+            matches!(source, Source::Function { generator: Generator::BuildIndex | Generator::MendIndexes(_), .. });
         let nodes = (calls.0 == self.volatile_calls && !writes).then_some(self.nodes - first_node);
         let leaf =
             self.outlines.leaf(&source, relation.slots(), first_slot, &self.references[first_reference..], nodes);

@@ -150,6 +150,8 @@ struct Compiler<'run> {
     aliased_rows: Vec<(Slot, Vec<String>)>,
     /// The first slot of each row of a view, and the places and names of the columns that are newer than the view which reads it.
     view_rows: Vec<(Slot, Vec<(usize, String)>)>,
+    /// Those of the temporary tables whose whole rows have come up, which have no type that could tell their fields.
+    untyped_shapes: Vec<tidemark_value::Shape>,
     /// Each column that `USING` computes, and the slots that it is made from.
     merged_columns: Vec<(Slot, Vec<Slot>)>,
     /// The slots of the system tables' columns that PostgreSQL computes at each fetch.
@@ -271,7 +273,7 @@ fn whole_statement(
         compiler.request_id = crate::request_id_in(text);
         compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
     }
-    let mut copied_columns = Vec::new();
+    let (mut copied_columns, mut table_columns) = (Vec::new(), Vec::new());
     let (action, columns) = match statement {
         Statement::Explain(data, is_run) => {
             let action = if is_run { Action::Analyze } else { Action::Explain };
@@ -281,14 +283,7 @@ fn whole_statement(
             let (plan, columns) = compiler.statement(&data, &[])?;
             match data {
                 tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => {
-                    let is_moment = |&(_, of): &(Slot, Type)| of.element().unwrap_or(of) == Type::Timestamptz;
-                    compiler.unit.assumes.time_zone |= compiler.parameters.iter().any(is_moment);
-                    copied_columns.clone_from(&insert.columns);
-                    if copied_columns.is_empty() {
-                        let table = compiler.catalog.existing_table(&insert.target.table)?;
-                        let given = table.visible_columns().filter(|(_, column)| column.generation.is_none());
-                        copied_columns.extend(given.map(|(_, column)| column.name.clone()));
-                    }
+                    (copied_columns, table_columns) = compiler.columns_of_copy(&insert)?;
                     (Action::Copy(plan), None)
                 }
                 _ => (Action::Data(plan), columns),
@@ -334,8 +329,15 @@ fn whole_statement(
     compiler.unit.bytes += local_times.bytes();
     let unit = compiler.finish(text);
     // What it may do is known only once its functions are linked in.
-    let description =
-        Description { parameters, columns, tables, copied_columns, local_times, ..Description::default() };
+    let description = Description {
+        parameters,
+        columns,
+        tables,
+        copied_columns,
+        table_columns,
+        local_times,
+        ..Description::default()
+    };
     Ok(Compiled { action, description, unit })
 }
 
@@ -355,6 +357,7 @@ impl<'run> Compiler<'run> {
             nullable_rows: vec![],
             aliased_rows: vec![],
             view_rows: vec![],
+            untyped_shapes: vec![],
             merged_columns: vec![],
             computed_columns: vec![],
             tables_read: vec![],
@@ -395,6 +398,18 @@ impl<'run> Compiler<'run> {
             refreshed_view: None,
             bindings: None,
         }
+    }
+
+    /// The columns that a `COPY` fills, and all that its table has.
+    fn columns_of_copy(&mut self, insert: &tree::Insert) -> Result<(Vec<String>, Vec<String>)> {
+        let is_moment = |&(_, of): &(Slot, Type)| of.element().unwrap_or(of) == Type::Timestamptz;
+        self.unit.assumes.time_zone |= self.parameters.iter().any(is_moment);
+        let (table, mut copied) = (self.catalog.existing_table(&insert.target.table)?, insert.columns.clone());
+        if copied.is_empty() {
+            let given = table.visible_columns().filter(|(_, column)| column.generation.is_none());
+            copied.extend(given.map(|(_, column)| column.name.clone()));
+        }
+        Ok((copied, table.visible_columns().map(|(_, column)| column.name.clone()).collect()))
     }
 
     /// Notes that only a role with this `privilege` on `table` may run what is being compiled.

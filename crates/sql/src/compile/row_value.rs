@@ -126,7 +126,8 @@ impl<'run> Compiler<'run> {
         let nullable = self.nullable_rows.iter().find(|row| row.0 == *first).copied();
         let is_named = table.is_some() || self.view_rows.iter().any(|row| row.0 == *first);
         // A type is kept for the life of the process, so the row of a temporary table is only a record.
-        let table = table.as_ref().filter(|table| !table.id.is_temporary());
+        let is_temporary = table.as_ref().is_some_and(|table| table.id.is_temporary());
+        let table = table.as_ref().filter(|_| !is_temporary);
         // In a view, the table may have had columns hidden.
         let table = table.map(|table| self.catalog.table(&table.name)).transpose()?.flatten();
         let of =
@@ -139,6 +140,8 @@ impl<'run> Compiler<'run> {
         // The row of a table or a view is whatever its columns are now.
         [level, place].into_iter().for_each(|at| self.bind(|| Binding::Place(at)));
         let (row, values) = if is_named { self.unbound(row) } else { row(self) }?;
+        let new_shape = known_shape(&row).filter(|shape| is_temporary && !self.untyped_shapes.contains(shape));
+        self.untyped_shapes.extend(new_shape);
         // A row that an outer join did not find is NULL, unlike a row of NULLs.
         let signs = match nullable {
             None => return Ok(Some(row)),
@@ -197,7 +200,7 @@ impl<'run> Compiler<'run> {
     }
 
     pub fn field_value(&mut self, row: Typed, name: &str) -> Result<Typed> {
-        let shape = known_shape(&row).ok_or_else(|| no_fields(row.of))?;
+        let Some(shape) = known_shape(&row) else { return self.untyped_field(row, name) };
         let missing =
             || fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" not found in data type {}", row.of));
         let at = shape.iter().position(|field| field.name == name).ok_or_else(missing)?;
@@ -206,10 +209,29 @@ impl<'run> Compiler<'run> {
         Ok(Typed { expr: self.fold(field_of(row.expr, row.of, at, of))?, of, modifier })
     }
 
+    /// A `record` is taken for the row of a temporary table that has come up, and that is checked as it runs.
+    fn untyped_field(&mut self, row: Typed, name: &str) -> Result<Typed> {
+        let mut fields = self.untyped_shapes.iter().flat_map(|shape| shape.iter()).filter(|field| field.name == name);
+        let first = fields.next().filter(|first| row.of == Type::record() && fields.all(|other| other == *first));
+        let field = first.ok_or_else(|| no_fields(row.of))?.clone();
+        let (of, modifier, model) = (field.of, field.modifier, Record::of_nulls(&Arc::new(vec![field])));
+        Ok(Typed {
+            expr: call("named field", Function::named_field(of), vec![row.expr, Expr::Constant(model)]),
+            of,
+            modifier,
+        })
+    }
+
+    /// That of a `record`, if only one can be meant.
+    fn untyped_shape(&self, of: Type) -> Option<Shape> {
+        if let [only] = &self.untyped_shapes[..] { (of == Type::record()).then(|| only.clone()) } else { None }
+    }
+
     /// The names that `(row).*` stands for.
     pub fn fields_named(&mut self, row: &Written) -> Result<Vec<String>> {
         let row = self.expr(row)?;
-        Ok(known_shape(&row).ok_or_else(|| no_fields(row.of))?.iter().map(|field| field.name.clone()).collect())
+        let shape = known_shape(&row).or_else(|| self.untyped_shape(row.of));
+        Ok(shape.ok_or_else(|| no_fields(row.of))?.iter().map(|field| field.name.clone()).collect())
     }
 
     /// In `FROM`, each row that a function gives is taken apart. `defined` are the fields of one that has no type.
@@ -223,7 +245,9 @@ impl<'run> Compiler<'run> {
             return Ok((generator, columns));
         }
         let is_untyped = matches!(&columns[..], [only] if only.of == Type::record());
-        if is_untyped == defined.is_empty() {
+        let may_be_taken = is_untyped && defined.is_empty() && matches!(generator, Generator::Unnest);
+        let taken = self.untyped_shape(Type::record()).filter(|_| may_be_taken);
+        if is_untyped == defined.is_empty() && taken.is_none() {
             let problem = if is_untyped { "is required for" } else { "is only allowed for" };
             return Err(crate::error::syntax_error(format!(
                 "a column definition list {problem} functions returning \"record\""
@@ -234,7 +258,7 @@ impl<'run> Compiler<'run> {
         if !(columns.len() == 1 || matches!(generator, Generator::Unnest)) || !columns.iter().any(|it| it.of.is_row()) {
             return Ok((generator, columns));
         }
-        let defined = self.defined_shape(defined)?;
+        let defined = taken.map_or_else(|| self.defined_shape(defined), Ok)?;
         let (mut shapes, mut spread) = (Vec::new(), Vec::new());
         for column in columns {
             let shape = if is_untyped { Some(&defined) } else { column.of.shape() };

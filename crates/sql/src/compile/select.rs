@@ -60,8 +60,10 @@ impl Compiler<'_> {
         let first_slot = self.begin_statement();
         self.unit.locks_rows |= written.locking.is_some();
         let earlier_requirements = self.unit.requirements.len();
-        let ((mut select, columns), memos) = self
-            .with(&written.with, |compiler| compiler.deeper(4, |compiler| compiler.clauses(written, hints, outside)))?;
+        let is_link = written.combination().is_some_and(|it| it.left.combination().is_some());
+        let ((mut select, columns), memos) = self.with(&written.with, |compiler| {
+            compiler.deeper(if is_link { 1 } else { 4 }, |compiler| compiler.clauses(written, hints, outside))
+        })?;
         select.memos = memos;
         if let Some(first_slot) = first_slot {
             self.plan(&mut select, if outside.is_exists { 1.0 } else { f64::INFINITY })?;

@@ -50,7 +50,8 @@ pub fn create_materialized(
         return Ok(Tag::CreateMaterializedView);
     }
     let refresh = format!("REFRESH MATERIALIZED VIEW {}", written_name(&name));
-    let answer = statement.engine.execute(&refresh, &[], &[], statement.context, catalog.access)?;
+    let caller = crate::Caller { raised: Some(statement.raised), ..Default::default() };
+    let answer = statement.engine.execute_portal(&refresh, &[], &[], caller, statement.context, catalog.access)?;
     statement.notices.extend(answer.notices);
     Ok(if let Tag::Refresh(rows) = answer.tag { Tag::Select(rows) } else { answer.tag })
 }

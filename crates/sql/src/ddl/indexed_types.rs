@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_value::{Modifier, Value};
+use tidemark_value::{Modifier, Type, Value};
 
 use super::texts::Holder;
 use crate::catalog::{
@@ -61,7 +61,36 @@ pub fn require_row_unaffected(table: &Table, adds_column: bool, catalog: &mut Ca
 
 /// A function can declare a variable by any table's row or column. `column` is the one that changes, or none for a new one.
 pub fn require_declarations_unaffected(changed: &Table, column: Option<&str>, catalog: &mut Catalog) -> Result {
-    require_undeclared(changed, &|named| column == Some(named), &[], catalog)
+    require_undeclared(changed, &|named| column == Some(named), &[], catalog)?;
+    let place = column.and_then(|name| changed.visible_column(name));
+    for table in catalog.tables()? {
+        for index in table.indexes.iter().filter(|index| index.is_in_force() && index.has_texts()) {
+            // An index that reads the column itself is dropped or built again with it.
+            let follows = table.id == changed.id && place.is_some_and(|at| index.uses(at));
+            if !follows && makes_row(&table, index, changed, catalog)? {
+                return Err(refusal(&table, index, "a change to a table"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether the index has a value of the row type of `of`, by a cast or as an argument or a result of one of its functions.
+fn makes_row(table: &Table, index: &Index, of: &Table, catalog: &mut Catalog) -> Result<bool> {
+    let is_row = |it: Type| uses_type((it, Modifier::None), of.row_type_oid());
+    let is_made = |part: &Expr| match part {
+        Expr::Builtin(builtin) => {
+            builtin.function.arguments.iter().chain([&builtin.function.result]).any(|&it| is_row(it))
+        }
+        Expr::Cast(cast, _) => is_row(cast.to),
+        _ => false,
+    };
+    Ok(has_part(table, index, &is_made, catalog)?
+        || functions_of(table, index, catalog)?.iter().any(|it| types_of(it).any(is_row)))
+}
+
+fn types_of(function: &Function) -> impl Iterator<Item = Type> {
+    function.arguments.iter().map(|it| it.of).chain(function.results.iter().map(|it| it.1))
 }
 
 /// The same for a table that loses its name, which another may then take. The indexes of the `dropped` tables do not count.
@@ -156,8 +185,7 @@ fn lists_or_catches(function: &Function) -> bool {
 }
 
 fn uses(function: &Function, stored: &StoredType, catalog: &mut Catalog) -> Result<bool> {
-    let arguments = function.arguments.iter().map(|it| it.of);
-    if arguments.chain(function.results.iter().map(|it| it.1)).any(|of| uses_type((of, Modifier::None), stored.oid())) {
+    if types_of(function).any(|of| uses_type((of, Modifier::None), stored.oid())) {
         return Ok(true);
     }
     reads_entry(function, &type_key(&stored.name), catalog)

@@ -62,6 +62,8 @@ pub struct Statement<'run> {
     pub draws: Option<&'run mut crate::Draws>,
     pub notices: &'run mut Vec<Notice>,
     pub unvalidated: &'run mut Vec<Validation>,
+    /// See [`crate::Caller::raised`].
+    pub raised: &'run mut Option<SqlState>,
 }
 
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
@@ -215,7 +217,8 @@ impl Statement<'_> {
         if let Some(unscoped) = &mut self.context.session.settings {
             std::sync::Arc::make_mut(unscoped).retain(|(name, _)| name != SCOPE);
         }
-        let caller = crate::Caller { draws: self.draws.as_deref_mut(), ..crate::Caller::default() };
+        let caller =
+            crate::Caller { draws: self.draws.as_deref_mut(), raised: Some(self.raised), ..crate::Caller::default() };
         let answer = self.engine.execute_portal(text, &[], &[], caller, self.context, catalog.access);
         self.context.session.settings = settings;
         Ok(answer?.rows)

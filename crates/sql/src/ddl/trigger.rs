@@ -107,12 +107,9 @@ pub fn fire_on_truncation(name: &str, is_before: bool, statement: &mut Statement
     let table = catalog.named_table(name)?;
     if table.triggers().iter().any(|it| it.events.contains(&Event::Truncate)) && !catalog.is_restoring {
         let compiled = compile_truncation(&table, is_before, catalog.access)?;
-        let answer = statement.engine.run_compiled(
-            compiled,
-            statement.draws.as_deref_mut(),
-            statement.context,
-            catalog.access,
-        )?;
+        let (draws, raised) = (statement.draws.as_deref_mut(), Some(&mut *statement.raised));
+        let caller = crate::Caller { draws, raised, ..Default::default() };
+        let answer = statement.engine.run_compiled(compiled, caller, statement.context, catalog.access)?;
         statement.notices.extend(answer.notices);
     }
     Ok(())

@@ -223,11 +223,17 @@ pub struct Recursion {
     pub outer: Vec<Slot>,
 }
 
-#[derive(Clone)]
 pub struct Combination {
     pub operator: SetOperator,
     pub all: bool,
     pub branches: [Branch; 2],
+}
+
+/// A long chain of these needs more stack than any other tree of its depth.
+impl Clone for Combination {
+    fn clone(&self) -> Self {
+        crate::stack::with_stack(|| Self { branches: self.branches.clone(), ..*self })
+    }
 }
 
 #[derive(Clone)]
@@ -307,7 +313,7 @@ pub enum Generator {
     /// A table of `pg_catalog` or `information_schema`.
     System(&'static SystemTable),
     BuildIndex,
-    MendIndexes,
+    MendIndexes(crate::mending::Mended),
     /// A sequence that is read as a table.
     Sequence(Arc<Sequence>),
     SequenceBlocks,

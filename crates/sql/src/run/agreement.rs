@@ -187,9 +187,9 @@ impl<'plan> Agreement<'plan> {
             Source::Combination(both)
                 if self.subject == Subject::Values || both.all && both.operator == SetOperator::Union =>
             {
-                both.branches.iter().all(|branch| self.select(&branch.select, &wanted))
+                both.branches.iter().all(|branch| with_stack(|| self.select(&branch.select, &wanted)))
             }
-            Source::Combination(both) => both.branches.iter().all(|branch| self.whole(&branch.select)),
+            Source::Combination(both) => both.branches.iter().all(|branch| with_stack(|| self.whole(&branch.select))),
             Source::Stored(stored) => {
                 if self
                     .followed

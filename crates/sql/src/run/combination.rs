@@ -40,7 +40,7 @@ impl<'run> Machine<'run> {
         let mut convert = |machine: &mut Self, row: &mut [Value]| {
             machine.spend(16 + row.len())?;
             machine.cast_row(&branch.casts, row)?;
-            sink(machine, row)
+            stack::with_stack(|| sink(machine, row))
         };
         stack::with_stack(|| self.select(&branch.select, ALL, &mut convert)).map(drop)
     }

@@ -71,10 +71,19 @@ impl Machine<'_> {
 
     /// Changes the catalog.
     fn define<T>(&mut self, change: impl FnOnce(&mut ddl::Statement, &mut Catalog) -> Result<T>) -> Result<T> {
+        self.with_statement(|statement, access| {
+            let catalog = &mut statement.catalog(access);
+            change(statement, catalog)
+        })
+    }
+
+    /// Gives DDL what it needs of this run.
+    pub(super) fn with_statement<T>(
+        &mut self,
+        run: impl FnOnce(&mut ddl::Statement, &mut dyn tidemark_base::Access) -> Result<T>,
+    ) -> Result<T> {
         self.require_no_offset(None)?;
-        let (engine, Self { context, draws, notices, unvalidated, access, .. }) = (self.engine(), self);
-        let statement = &mut ddl::Statement { engine, context, draws: draws.as_deref_mut(), notices, unvalidated };
-        let catalog = &mut statement.catalog(*access);
-        change(statement, catalog)
+        let (engine, Self { context, draws, notices, unvalidated, raised, access, .. }) = (self.engine(), self);
+        run(&mut ddl::Statement { engine, context, draws: draws.as_deref_mut(), notices, unvalidated, raised }, *access)
     }
 }

@@ -62,9 +62,9 @@ impl<'run> Machine<'run> {
                 self.require_group("build an index")?;
                 self.build_index(index, owner, *rows, *pages, offer)
             }
-            (Generator::MendIndexes, [Value::Bytea(from)]) => {
+            (&Generator::MendIndexes(mended), [Value::Bytea(from)]) => {
                 self.require_group("mend an index")?;
-                self.mend_indexes(from, offer)
+                self.mend_indexes(mended, from, offer)
             }
             (&Generator::Changes { with_rows }, [table, owner, after, most]) => {
                 self.changes([table, owner, after, most], with_rows, offer)

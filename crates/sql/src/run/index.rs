@@ -15,7 +15,9 @@ use super::{Held, Machine};
 use crate::catalog::{Catalog, Index, IndexEntry};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, ALL_ROWS, Stage};
-use crate::{mending, validation};
+use crate::mending::{self, Mended, Step};
+use crate::plan::Reference;
+use crate::validation;
 
 impl<'run> Machine<'run> {
     /// Visits the first `wanted` rows whose entries are in `pieces`, which are in the order of the reading.
@@ -124,20 +126,61 @@ impl<'run> Machine<'run> {
     }
 
     /// `tidemark.mend_indexes`. It gives a row, and one more for each broken constraint, unless there was nothing left to do.
-    pub fn mend_indexes(&mut self, from: &[u8], offer: Offer<'_, 'run>) -> Result {
+    pub fn mend_indexes(&mut self, mended: Mended, from: &[u8], offer: Offer<'_, 'run>) -> Result {
         if self.snapshots.is_any_kept() {
             return Err(
                 unsupported("mending an index inside another statement", "Make it a statement of its own.").into()
             );
         }
-        let Some(step) = mending::step(from, self.access)? else { return Ok(()) };
-        let breaches = self.breaches(&step.table, &step.rows)?;
+        let Some(step) = mending::step(mended, from, self.access)? else { return Ok(()) };
+        let mut breaches = self.breaches(&step.table, &step.rows)?;
+        if mended == Mended::Older {
+            breaches.extend(self.orphans(&step)?);
+        }
         for breach in [Value::Null].into_iter().chain(step.duplicates.iter().chain(&breaches).map(Value::text)) {
             if !offer(self, &mut [Value::Bytea(step.next[..].into()), breach])? {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// In words, the rows of `step` that lack a parent under a key with a generated column, as far as this site holds the parents.
+    fn orphans(&mut self, Step { table, rows, .. }: &Step) -> Result<Vec<String>> {
+        let (mut found, mut row) = (Vec::new(), vec![Value::Null; table.columns.len()]);
+        for key in table.foreign_keys.iter().filter(|key| key.is_valid) {
+            let reference = Reference::new(key, table.clone(), Catalog::new(self.access).named_table(&key.parent)?)?;
+            for (row_key, stored) in
+                rows.iter().filter(|_| mending::has_generated_column(key, table, &reference.parent))
+            {
+                table.decode(row_key, &stored.value, self.access.placement(), &mut row)?;
+                if self.lacks_parent(&reference, Fragment::of(row_key).owner, &reference.child_values(&row)?)? {
+                    let row = table.describe_key(&row);
+                    found.push(format!("{}: {row} has no parent, against {}", table.name, key.name));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    fn lacks_parent(&mut self, reference: &Reference, child: OwnerId, values: &[Value]) -> Result<bool> {
+        if values.iter().any(Value::is_null) {
+            return Ok(false);
+        }
+        for owner in reference.parent.owners(self.access.placement()) {
+            let name = Value::text(self.access.placement().owner_name(owner));
+            let may_have_it = reference
+                .named_owner(values)
+                .map_or(reference.key.admits(owner, child), |it| name.as_str() == Some(it));
+            let parameters = [values, &[name]].concat();
+            if may_have_it
+                && (!reference.holds_parents(owner, self.access)
+                    || self.run_inner(&reference.find_parent, &reference.types, &parameters)? > 0)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// For each of `spans`, the entries that belong in it, each with its row's key, in the order of the reading.

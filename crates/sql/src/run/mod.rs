@@ -251,6 +251,7 @@ pub fn run(
         may_be_replayed,
         shown,
         portion,
+        raised,
         ..
     }: Caller,
     context: &mut Context,
@@ -312,6 +313,7 @@ pub fn run(
     }
     plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + machine.work()));
     if let Err(Error::Sql(error)) = &mut ran {
+        raised.into_iter().for_each(|raised| *raised = machine.raised);
         if machine.rows_left == Some(0) && (!result.rows.is_empty() || machine.spool.is_some()) {
             blame_unfetched_row(error);
         }
@@ -561,16 +563,10 @@ impl<'run> Machine<'run> {
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
             Action::Analyze(data) => self.analyze(data, result).map(|()| Tag::ExplainAnalyze),
             Action::Schema(statement) => {
-                self.require_no_offset(None)?;
                 if let crate::syntax::schema_tree::Schema::CreateTable(create) = statement {
                     self.require_room(&create.name)?;
                 }
-                let (engine, Self { context, draws, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
-                let tag = ddl::run(
-                    statement,
-                    &mut ddl::Statement { engine, context, draws: draws.as_deref_mut(), notices, unvalidated },
-                    *access,
-                )?;
+                let tag = self.with_statement(|own, access| ddl::run(statement, own, access))?;
                 self.draws.as_mut().map_or(Ok(()), |draws| draws.check_restarts(self.access)).map(|()| tag)
             }
             Action::CreateFrom(create) => self.create_from(create),

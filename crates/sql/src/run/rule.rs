@@ -62,7 +62,7 @@ impl Machine<'_> {
             let mut machine = Machine::new(&plan, self.context, self.access, &memory);
             for (key, stored) in rows.iter().filter(|_| compiled.is_lasting) {
                 if !machine.obeys(&compiled, table, key, stored)? {
-                    let row = table.describe_values(&table.key, &machine.slots[compiled.row..]);
+                    let row = table.describe_key(&machine.slots[compiled.row..]);
                     breaches.push(format!("{}: {row} breaks {predicate}", table.name));
                 }
             }

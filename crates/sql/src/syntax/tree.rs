@@ -113,12 +113,19 @@ pub struct NamedQuery {
     pub is_shared: bool,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Debug, PartialEq)]
 pub struct Combination {
     pub operator: SetOperator,
     pub all: bool,
     pub left: Box<Select>,
     pub right: Box<Select>,
+}
+
+/// A long chain of these needs more stack than any other tree of its depth.
+impl Clone for Combination {
+    fn clone(&self) -> Self {
+        crate::stack::with_stack(|| Self { left: self.left.clone(), right: self.right.clone(), ..*self })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -511,6 +518,11 @@ impl Expr {
 }
 
 impl Select {
+    /// Its `UNION`, `INTERSECT` or `EXCEPT`, if that is what it is.
+    pub fn combination(&self) -> Option<&Combination> {
+        if let Source::Combination(combination) = &self.from.as_ref()?.source { Some(combination) } else { None }
+    }
+
     /// `SELECT * FROM source`.
     pub fn all_of(source: Source) -> Self {
         Self { items: vec![Item::All(None)], from: Some(From::of(source)), ..Self::default() }

@@ -63,6 +63,37 @@ fn statements_within_the_limits_work() {
     assert_eq!(database.answer(&format!("SELECT {}1{}", "(SELECT ".repeat(40), ")".repeat(40))), "1");
 }
 
+/// A pass may begin with any amount of stack that is not nearly used up.
+#[test]
+fn the_longest_chain_of_unions_fits_any_stack() {
+    let chain = |operator: &str| {
+        let branch = |n| format!(" {operator} SELECT id + {n} FROM t WHERE port = 'SGSIN'");
+        format!("SELECT 0 AS n{}", String::from_iter((0..230).map(branch)))
+    };
+    let cases = [
+        (format!("SELECT count(*) FROM ({}) s WHERE n > 200", chain("UNION ALL")), "30"),
+        (format!("SELECT n FROM ({}) s ORDER BY n DESC LIMIT 1", chain("UNION ALL")), "230"),
+        (format!("SELECT count(*) FROM t, ({}) s WHERE n = id", chain("UNION")), "1"),
+        (format!("SELECT id FROM t WHERE id IN ({})", chain("UNION ALL")), "1"),
+        (format!("SELECT id FROM t WHERE EXISTS (SELECT FROM ({}) s WHERE n = id)", chain("UNION ALL")), "1"),
+        (format!("WITH s AS NOT MATERIALIZED ({}) SELECT count(*) FROM s a JOIN s b USING (n)", chain("EXCEPT")), "1"),
+    ];
+    for kibibytes in (512..1536).step_by(64) {
+        let run = || {
+            let mut database = Database::new(
+                "CREATE TABLE t (port text, id int, PRIMARY KEY (port, id)); INSERT INTO t VALUES ('SGSIN', 1)",
+            );
+            for (query, answer) in &cases {
+                assert_eq!(database.answer(query), *answer, "{query:.60}");
+                assert!(database.answer(&format!("EXPLAIN {query}")).contains("Scan on t"), "{query:.60}");
+            }
+        };
+        std::thread::scope(|scope| {
+            drop(std::thread::Builder::new().stack_size(kibibytes << 10).spawn_scoped(scope, run).unwrap())
+        });
+    }
+}
+
 #[test]
 fn a_plan_that_would_double_with_each_level_is_too_complex() {
     let query = format!("SELECT {}true{}", "(".repeat(40), " BETWEEN false AND true)".repeat(40));

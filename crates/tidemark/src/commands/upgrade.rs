@@ -1,15 +1,19 @@
 //! `tidemark upgrade`
 //!
 //! It asks an admin site to put the programs' newest format in the control log, and watches the nodes take it. That it first looks
-//! at every node's program is a kindness: a node that does not know the format stops, and harms nothing.
+//! at every node's program is a kindness: a node that does not know the format stops, and harms nothing. On the way to format 13, it
+//! has each site mend what earlier releases may have spoilt.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::Format;
 use tidemark_core::Role;
+use tidemark_harness::Target;
 use tidemark_server::{AdminRefusal, NodeStatus};
 
+use super::retire::indexes;
 use crate::output::say;
 use crate::survey::{Member, Roster, ask_each};
 use crate::watched::WatchedArguments;
@@ -62,6 +66,9 @@ pub async fn run(Arguments { dry_run, without, watched }: Arguments) -> anyhow::
     } else if dry_run {
         say!("The cluster is ready for {format}. After that, no node can go back to the earlier release.");
     } else {
+        if behind(&nodes, Format::THIRTEEN).is_some() {
+            mend_older_rows(&roster, &members).await?;
+        }
         put_in_force(&roster, &members, format).await?;
         say!("The cluster is now in {format}. No node can go back to the earlier release.");
     }
@@ -71,6 +78,29 @@ pub async fn run(Arguments { dry_run, without, watched }: Arguments) -> anyhow::
 /// Only its format tells the acceptance that a cluster's sequences may have to be moved on.
 fn awaits_acceptance(status: &NodeStatus) -> bool {
     status.core.format < Format::THIRTEEN && !status.core.placement.restored_unaccepted.is_empty()
+}
+
+/// Earlier releases could leave indexes and constraints wrong. This comes before the format, so that a run that is cut short does it again.
+async fn mend_older_rows(roster: &Roster, members: &[&Member]) -> anyhow::Result<()> {
+    let (mut breaches, call) = (Vec::new(), "SELECT next_key, duplicate FROM tidemark.mend_older_indexes");
+    for site in roster.site_names() {
+        let own = Vec::from_iter(members.iter().copied().filter(|member| member.site == site));
+        if own.is_empty() {
+            say!("The indexes and constraints of {site} are not checked. See CHANGELOG.md for those to make again.");
+            continue;
+        }
+        let target = Target::parse(&roster.dsn_of(own), Path::new(""))?;
+        let mended = indexes::go_through(&site, target, call, &mut breaches).await;
+        mended.context("the format was not changed. Run this again, or name that site in --without")?;
+    }
+    if !breaches.is_empty() {
+        let which = if breaches.len() < indexes::SHOWN_MAX { "these rows" } else { "these rows, and perhaps more," };
+        say!(
+            "An earlier release has let {which} BREAK constraints. Change or delete them:\n  {}",
+            breaches.join("\n  ")
+        );
+    }
+    Ok(())
 }
 
 async fn put_in_force(roster: &Roster, members: &[&Member], format: Format) -> anyhow::Result<()> {

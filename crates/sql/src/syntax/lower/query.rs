@@ -116,7 +116,9 @@ impl Lowering<'_> {
     }
 
     fn select(self, written: &pg::SelectStmt) -> Checked<Box<Select>> {
-        let lowering = self.deeper(4)?;
+        // One of a chain of UNIONs is only an operator.
+        let is_link = written.larg.as_ref().is_some_and(|left| left.larg.is_some());
+        let lowering = self.deeper(if is_link { 1 } else { 4 })?;
         stack::with_stack(|| lowering.any_select(written))
     }
 

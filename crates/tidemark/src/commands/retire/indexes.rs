@@ -1,31 +1,35 @@
 //! Has the sites mend the indexes of incomplete rows, which may have come without their entries, and may break constraints.
 
 use anyhow::{Context, ensure};
-use tidemark_harness::{Endpoints, Topology, Writer};
+use tidemark_harness::{Endpoints, Target, Topology, Writer};
 use tidemark_sql::literal;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
 /// `retire` is refused until none is left, so each run can show the next.
-const SHOWN_MAX: usize = 1000;
+pub const SHOWN_MAX: usize = 1000;
 
 /// Returns what breaks a constraint. It may be cut short anywhere, and done again.
 pub async fn mend(endpoints: &Endpoints, survivors: &Topology) -> anyhow::Result<Vec<String>> {
     let mut breaches = Vec::new();
     for site in &survivors.sites {
-        let (mut writer, mut from) = (Writer::new(endpoints.direct(site)?, 0), String::new());
-        loop {
-            let query = format!(
-                "SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT next_key, duplicate FROM tidemark.mend_indexes({}::bytea)",
-                literal(&from)
-            );
-            let rows = writer.read(&query).await.with_context(|| format!("cannot mend the indexes at {site}"))?.rows;
-            let Some(next) = rows.first().and_then(|row| row.first()?.clone()) else { break };
-            breaches.extend(rows.iter().filter_map(|row| row.get(1)?.clone()));
-            breaches.truncate(SHOWN_MAX);
-            from = next;
-        }
+        let call =
+            format!("SET LOCAL {USE_UNACCEPTED_ROWS} = on; SELECT next_key, duplicate FROM tidemark.mend_indexes");
+        go_through(site, endpoints.direct(site)?, &call, &mut breaches).await?;
     }
     Ok(breaches)
+}
+
+/// Takes all of a site's steps by a `call` that lacks only its argument, and adds to the `breaches`.
+pub async fn go_through(site: &str, target: Target, call: &str, breaches: &mut Vec<String>) -> anyhow::Result<()> {
+    let (mut writer, mut from) = (Writer::new(target, 0), String::new());
+    loop {
+        let query = format!("{call}({}::bytea)", literal(&from));
+        let rows = writer.read(&query).await.with_context(|| format!("cannot mend the indexes at {site}"))?.rows;
+        let Some(next) = rows.first().and_then(|row| row.first()?.clone()) else { return Ok(()) };
+        breaches.extend(rows.iter().filter_map(|row| row.get(1)?.clone()));
+        breaches.truncate(SHOWN_MAX);
+        from = next;
+    }
 }
 
 pub fn require_none(breaches: &[String]) -> anyhow::Result<()> {

@@ -48,6 +48,7 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     lines.extend(split_backup(sites));
     lines.extend(late_backups(sites));
     lines.extend(sites.iter().flat_map(super::slots::troubles));
+    lines.extend(failed_indexes(sites));
     lines.extend(expiring_certificates(sites));
     lines.extend(injected(faults));
     lines
@@ -155,6 +156,20 @@ fn late_backups(sites: &[Site]) -> Option<String> {
     }));
     let reason = describe_backup(late.first()?.1).join(", ");
     Some(format!("The BACKUP of {} is behind: {reason}.", names(late.iter().map(|(site, _)| *site))))
+}
+
+fn failed_indexes(sites: &[Site]) -> Vec<String> {
+    let mut owners: BTreeMap<&str, BTreeSet<&str>> = BTreeMap::new();
+    for (index, owner) in sites.iter().flat_map(Site::statuses).flat_map(|status| &status.failed_indexes) {
+        owners.entry(index).or_default().insert(owner);
+    }
+    let line = |(index, owners)| {
+        format!(
+            "The index {index} has FAILED on a row of {}, and is not used there. Change that row, or drop the index.",
+            names(owners)
+        )
+    };
+    owners.into_iter().map(line).collect()
 }
 
 fn expiring_certificates(sites: &[Site]) -> Option<String> {
