@@ -346,16 +346,7 @@ impl Run<'_> {
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let (rows_max, call_number) = (call.rows_max, index as u64);
         let caller = Caller { rows_max, call_number, draws: Some(draws), level: Some(self.rights.level), ..caller };
-        // The node that read the values may have had an older schema. A statement that does not compile fails below.
-        let Statement { text, parameters, declared, .. } = &*call.statement;
-        let fits = |inferred: &[Type]| call.statement.fits_parameters(inferred);
-        let (plan, is_fit) = match declared {
-            Some(declared) => self.engine.check_inferred(text, parameters, declared, fits, access)?,
-            None => (None, true),
-        };
-        if !is_fit {
-            return Err(errors::parameter_types_changed().into());
-        }
+        let plan = self.check_parameters(&call.statement, access)?;
         let (may_be_replayed, caller) = (caller.may_be_replayed, Caller { plan, ..caller });
         let tidemark_sql::Answer {
             description,
@@ -421,6 +412,19 @@ impl Run<'_> {
             columns: Columns::of(description),
         });
         Ok(())
+    }
+
+    /// The node that read the values may have had an older schema. A statement that does not compile fails when it is run.
+    #[inline]
+    fn check_parameters(
+        self,
+        statement: &Statement,
+        access: &mut dyn Access,
+    ) -> Result<Option<tidemark_sql::FoundPlan>, Error> {
+        let Statement { text, parameters, declared: Some(declared), .. } = statement else { return Ok(None) };
+        let fits = |inferred: &[Type]| statement.fits_parameters(inferred);
+        let (plan, is_fit) = self.engine.check_inferred(text, parameters, declared, fits, access)?;
+        if is_fit { Ok(plan) } else { Err(errors::parameter_types_changed().into()) }
     }
 
     fn execute(
