@@ -1,14 +1,14 @@
 //! A client's connection once it has logged in: the sockets, clocks and threads behind its session.
 
 use std::collections::BTreeSet;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Plan, Workload};
-use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View, Wait};
+use tidemark_core::{Awaited, Budget, LockerId, Outcome, Queueing, Refusal, Request, View, Wait};
 use tidemark_executor::Call;
 use tidemark_session::{
     Cancelled, Coroutine, Host, Interruption, Location, Login, Metric, Ran, Session, StatementShape, Submission,
@@ -26,7 +26,7 @@ use crate::registry::{Registration, Revocation};
 use crate::settings::Settings;
 use crate::shared::{Front, RoleThreads};
 use crate::validation_lease::Lease;
-use crate::{AUDIT, Submitted};
+use crate::{AUDIT, Submitted, precedence};
 
 /// How long a session may keep a client thread before it lets the others have a turn.
 const TURN: Duration = Duration::from_micros(500);
@@ -50,6 +50,8 @@ struct Connection {
     places: Option<Result<Places, Box<Passage>>>,
     /// Ends a wait inside a transaction. Moving a timer on costs far less than making one for each statement.
     idle_timer: Option<Pin<Box<Sleep>>>,
+    /// Whether its last request of the open transaction has stood in line for rows. See [`precedence`].
+    is_holder: bool,
 }
 
 /// Runs the client's session, and closes the connection when that ends.
@@ -69,6 +71,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
         ledger: Ledger::default(),
         places: None,
         idle_timer: None,
+        is_holder: false,
     };
     let mut session = Session::new(connection, shared, login);
     let (hangup, unsent) = session.run().await;
@@ -167,13 +170,15 @@ impl Host for Connection {
             timer.as_mut().reset((Instant::now() + idle_max).into());
             timer
         });
+        let fill = pin!(self.socket.fill());
         let received = tokio::select! {
             // A request that has come is under way, as far as its client knows.
             biased;
-            filled = self.socket.fill() => filled.map(|()| true),
+            filled = precedence::awaited(self.is_holder, fill) => filled.map(|()| true),
             () = closing => Err(farewell()),
             () = async { idle_timer.expect("there is a limit").await }, if idle_max.is_some() => Ok(false),
         };
+        precedence::give_way(self.is_holder).await;
         self.resumed = Instant::now();
         received
     }
@@ -279,6 +284,7 @@ impl Host for Connection {
             () = sleep(time_max) => {}
             cancelled = self.stopped() => return Err(cancelled),
         }
+        precedence::give_way(self.is_holder).await;
         self.resumed = Instant::now();
         Ok(())
     }
@@ -375,18 +381,20 @@ impl Host for Connection {
         if let Some(Ok(places)) = self.places.as_mut().filter(|_| request.window.is_some()) {
             places.give_back();
         }
+        self.is_holder = matches!(request.queueing, Some(Queueing::Join(..)));
         let Submitted { ticket, mut outcome } = self.front.backend.submit(request);
         self.registration.signals.set_ticket(Some(ticket));
         let (outcome, was_cancelled) = tokio::select! {
             biased;
-            outcome = &mut outcome => (outcome, false),
+            outcome = precedence::awaited(self.is_holder, &mut outcome) => (outcome, false),
             Cancelled = self.stopped() => {
                 self.front.backend.cancel(ticket);
                 (outcome.await, true)
             }
         };
-        self.resumed = Instant::now();
         self.registration.signals.set_ticket(None);
+        precedence::give_way(self.is_holder).await;
+        self.resumed = Instant::now();
         if let (Ok(Outcome::Finished(finished)), Some(Ok(places))) = (&outcome, &self.places) {
             self.front.doors.note_answer(places, finished);
         }
@@ -443,7 +451,7 @@ impl Host for Connection {
 
     fn note_transaction_over(&mut self) {
         self.ledger.forget(&self.registration);
-        self.places = None;
+        (self.places, self.is_holder) = (None, false);
     }
 
     fn record(&self, metric: Metric) {

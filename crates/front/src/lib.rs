@@ -20,6 +20,7 @@ mod index_builder;
 mod ledger;
 mod listener;
 mod looks;
+mod precedence;
 mod protocol;
 mod redirection;
 mod registry;

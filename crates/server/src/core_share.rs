@@ -5,7 +5,8 @@
 //! `journal/where-a-booking-waits.md`. A node that has its machine to itself, or to its site, is left alone.
 //!
 //! The shares follow the cluster file's `[load]`, which is only a hint, and nothing keeps other programs off them. So a node leaves its
-//! share as soon as that proves too small, and after a short stay it is slower to return.
+//! share as soon as that proves too small, and after a short stay it is slower to return. On a nearly full machine all leave theirs, since a site's bursts then
+//! need the cores that others happen to leave idle. See `journal/a-hot-rows-turn.md`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
+use crate::machine_use::MachineUse;
 use crate::recorder::{ThreadClock, ThreadTimes};
 use crate::{clock, process};
 
@@ -23,6 +25,8 @@ const CORES_PER_SPARE: usize = 6;
 const BY_LOAD: f64 = 0.7;
 /// A site gets each core of which at least this much is due to it, so neighbours often have one in common.
 const CLAIM_MIN: f64 = 0.15;
+/// The parts of the machine's time in use up to which a node enters its share, and stays in it.
+const MACHINE_USE_MAX: [f32; 2] = [0.66, 0.72];
 const WINDOW: Duration = Duration::from_millis(100);
 /// In windows. The pause before a return doubles after each stay that was shorter than the longest pause.
 const PAUSES: Range<u32> = 2..64;
@@ -44,6 +48,8 @@ struct Demand {
     waiting: f32,
     /// Whether some thread hardly slept and yet waited for a core, so that it did less than it could have.
     is_held_back: bool,
+    /// Not in cores: the part of the whole machine's time that is in use.
+    machine_use: f32,
 }
 
 #[derive(Default)]
@@ -70,9 +76,9 @@ pub fn start(sites: &Neighbourhood) -> std::io::Result<()> {
     // Under a quota, the process may use more cores than it can keep busy.
     let Some(share) = sites.share(count).filter(|_| count == allowed_cores().len()) else { return Ok(()) };
     process::spawn_urgent("core-share", move || {
-        let mut policy = Policy::default();
+        let (mut policy, mut machine) = (Policy::default(), MachineUse::of(allowed_cores()));
         loop {
-            if policy.changes(measure_window(), share.len() as f32) {
+            if policy.changes(measure_window(&mut machine), share.len() as f32) {
                 let (all, mut cores) = (allowed_cores(), CpuSet::new());
                 let chosen = all.get(share.clone()).filter(|_| policy.is_within).unwrap_or(&all);
                 chosen.iter().for_each(|&core| cores.set(core));
@@ -91,10 +97,11 @@ pub fn allowed_cores() -> Vec<usize> {
     (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect()
 }
 
-fn measure_window() -> Demand {
+fn measure_window(machine: &mut MachineUse) -> Demand {
     let began = clock::now();
     std::thread::sleep(WINDOW);
-    let (length, mut demand) = (clock::now().since(began), Demand::default());
+    let length = clock::now().since(began);
+    let mut demand = Demand { machine_use: machine.share(clock::now()), ..Demand::default() };
     for (_, clock, last) in MEMBERS.lock().iter_mut() {
         let times = clock.read().since_last(last);
         demand = demand.with_thread(times.running.div_duration_f32(length), times.waiting.div_duration_f32(length));
@@ -105,7 +112,7 @@ fn measure_window() -> Demand {
 impl Demand {
     fn with_thread(self, running: f32, waiting: f32) -> Self {
         let is_held_back = self.is_held_back || running + waiting > 0.92 && waiting > 0.1;
-        Self { running: self.running + running, waiting: self.waiting + waiting, is_held_back }
+        Self { running: self.running + running, waiting: self.waiting + waiting, is_held_back, ..self }
     }
 }
 
@@ -132,10 +139,11 @@ impl Neighbourhood {
 
 impl Policy {
     /// Takes in a window, and says whether the threads are now to enter a share of so many `cores`, or to leave it.
-    fn changes(&mut self, Demand { running, waiting, is_held_back }: Demand, cores: f32) -> bool {
+    fn changes(&mut self, Demand { running, waiting, is_held_back, machine_use }: Demand, cores: f32) -> bool {
         self.lasted = self.lasted.saturating_add(1);
         // In a share that is about half used, threads wait about as long as they run.
         let fits = !is_held_back && running < 0.85 * cores && waiting < 3.0 * running + 0.1;
+        let fits = fits && machine_use < MACHINE_USE_MAX[usize::from(self.is_within)];
         let is_idle = running < 0.04;
         if self.is_within == (fits && (self.is_within || !is_idle && self.lasted >= self.pause)) {
             return false;
@@ -176,8 +184,21 @@ mod tests {
     }
 
     #[test]
+    fn a_node_with_room_in_its_share_keeps_out_of_it_while_the_machine_is_nearly_full() {
+        let mut policy = Policy::default();
+        let is_within_at = |machine_use| {
+            let demand = Demand { running: 0.3, machine_use, ..Demand::default() };
+            for _ in 0..PAUSES.end {
+                policy.changes(demand, 2.0);
+            }
+            policy.is_within
+        };
+        assert_eq!([0.6, 0.7, 0.8, 0.7, 0.6].map(is_within_at), [true, true, false, false, true]);
+    }
+
+    #[test]
     fn a_node_leaves_a_share_that_is_too_small_at_once_and_returns_ever_more_seldom() {
-        let demand = |running, waiting| Demand { running, waiting, is_held_back: false };
+        let demand = |running, waiting| Demand { running, waiting, ..Demand::default() };
         let (light, surge, crowded) = (demand(0.3, 0.3), demand(0.9, 0.5), demand(0.2, 1.5));
         let mut policy = Policy::default();
         assert!(!policy.changes(demand(0.01, 0.0), 1.0) && policy.changes(light, 1.0));

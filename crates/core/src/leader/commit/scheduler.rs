@@ -181,8 +181,13 @@ impl Scheduler {
         // A hot row is idle until such a request has run.
         let is_urgent =
             matches!(request.queueing, Some(Queueing::Join(it, _) | Queueing::Leave(it)) if self.windows.has_rival(it));
-        let is_prefetched = env.view.store.is_waiting_for_disk()
-            || request.has_claims.is_none() && !is_urgent && (env.is_thread_busy || self.admission.is_busy(open))
+        // A request for a window has no statements, and nothing of a run ahead is kept for one that asks for rows.
+        let is_worth_running_ahead = !is_urgent && !matches!(request.queueing, Some(Queueing::Join(..)));
+        let is_prefetched = request.window.is_none()
+            && (env.view.store.is_waiting_for_disk()
+                || request.has_claims.is_none()
+                    && is_worth_running_ahead
+                    && (env.is_thread_busy || self.admission.is_busy(open)))
             || self.context.tuning.limits.always_prefetches;
         let (clock, is_under_way) = (env.pending.frontier.present().tick, request.is_under_way);
         let mut transaction = Transaction::new((env.now, clock), origin, forwarded, is_prefetched);
