@@ -37,4 +37,4 @@ Eleven planted mistakes are each found in at most eight steps. Seven of them wer
 - An attempt that writes nothing leaves no sign among a group's rows, so a later one at another member may still book.
 - A port that is also an owner answers from another port's sell-out, without asking the other owners that this has read. The model leaves that case out.
 - Without `await_standby`, a port can be lost after its write has reached the owner, and before its referral has reached anybody.
-- A restored id counts at the sites that have been members in the new cluster, and at every group if its site is the heir of one that was retired earlier. If its site has only left the group, a repeat at a member runs.
+- A restored id counts at each group that its site has been in, and at every group if its site is the heir of one that was retired earlier.

@@ -8,7 +8,7 @@
 
 **Fix.** A site that was retired before the cluster was founded counts as a possible author of every group, so its heir's restored ids are looked at.
 
-**Siblings.** [A member that has left by `apply`](restore_lets_former_members_request_run_again.md) is not covered.
+**Siblings.** [A member that has left by `apply`](restore_lets_former_members_request_run_again.md).
 
 **Cost.** Only in a cluster that began with retired sites, a run with an id that uses a group's rows makes up to two more reads for each. For a day, another request under one of the heir's restored ids is refused there.
 

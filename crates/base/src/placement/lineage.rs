@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::cuts::{Cut, Cuts, Gathering};
@@ -79,6 +80,17 @@ impl Placement {
     pub fn retired_before_founding(&self) -> impl Iterator<Item = SiteId> {
         let retired = self.spec().heirs.keys().filter_map(|name| self.site_ever_named(name));
         retired.filter(|&site| !self.has_site(site) && !self.lineage.ranks.contains(&site))
+    }
+
+    pub fn is_group(&self, owner: OwnerId) -> bool {
+        !self.has_site(SiteId(owner.0)) && !self.is_retired(SiteId(owner.0))
+    }
+
+    /// The key of a made-up request id of the founder's, by which a backup says that the site `home` has written the rows of `group`
+    /// and is no member. A restored cluster has no other way to know. It lasts as long as the ids that it came with.
+    pub fn former_members_id(&self, home: OwnerId, group: OwnerId) -> Bytes {
+        let id = [&0_u32.to_be_bytes(), &b"tidemark: former member of "[..], self.owner_name(group).as_bytes(), &[0]];
+        Fragment::requests(home).key(&id.concat())
     }
 
     /// The placement that `spec` describes, as the next after this one.

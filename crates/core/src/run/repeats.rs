@@ -55,9 +55,8 @@ impl Run<'_> {
             let trace = |position, record| Trace { position, record, outline: Default::default(), fate: Fate::Kept };
             uses.extend(version.and_then(|it| Some((home, trace(it.position, it.value?)))));
         }
-        let is_shared = |it: &Fragment| {
-            it.table.layout >= LayoutId::PRIVATE && possible_authors(placement, it.owner).nth(1).is_some()
-        };
+        let is_shared =
+            |it: &Fragment| it.table.layout >= LayoutId::PRIVATE && may_have_had_others(placement, it.owner);
         // A repeat that sees what its first try wrote at one owner may go on to write at another.
         let may_be_written = |it: &Fragment| match placement.writers(it.owner).contains(&site) {
             true => is_shared(it),
@@ -111,8 +110,7 @@ impl Run<'_> {
                 uses.extend(found.map(|(position, it)| (home, it.trace(position, Fate::Kept))));
             }
         }
-        let members =
-            possible_authors(placement, owner).filter(|_| possible_authors(placement, owner).nth(1).is_some());
+        let members = self.possible_authors(owner)?.into_iter();
         let keepers =
             members.flat_map(|home| placement.writers(placement.owner_of(home)).iter().copied().chain([home]));
         for home in BTreeSet::from_iter(keepers.filter(|&it| self.is_foreign(it))) {
@@ -123,17 +121,35 @@ impl Run<'_> {
         Ok(uses)
     }
 
+    /// None if no other site can have written the rows of `owner`. Otherwise those that are known to have, and for a group any that it may
+    /// have had before a restore.
+    fn possible_authors(&mut self, owner: OwnerId) -> Result<Vec<SiteId>, Stop> {
+        let (placement, frontier) = (self.rows.placement, self.frontier);
+        let mut authors = Vec::from_iter(placement.authors(owner).iter().copied());
+        if placement.is_group(owner) {
+            authors.extend(placement.retired_before_founding());
+            for home in placement.owners().filter(|&it| !placement.is_group(it)) {
+                let (site, everywhere) = (SiteId(home.0), Fragment::receipts((LayoutId::HOME, home)));
+                let may_have_restored =
+                    frontier.changes.is_restored() || frontier.receipts_from(site).any(|it| it == everywhere);
+                if may_have_restored
+                    && self.receipt_in(everywhere, &placement.former_members_id(home, owner))?.is_some()
+                {
+                    authors.push(site);
+                }
+            }
+        }
+        Ok(if authors.len() > 1 { authors } else { Vec::new() })
+    }
+
     fn is_foreign(&self, home: SiteId) -> bool {
         let ids = Fragment::requests(self.placement().owner_of(home));
         self.placement().holding(self.site(), ids).is_none_or(|it| it.mode != Mode::Own)
     }
 }
 
-/// Those that are known, and for a group any site that it may have had before a restore.
-fn possible_authors(placement: &Placement, owner: OwnerId) -> impl Iterator<Item = SiteId> {
-    let is_group = !placement.has_site(SiteId(owner.0)) && !placement.is_retired(SiteId(owner.0));
-    let unknown = is_group.then(|| placement.retired_before_founding());
-    placement.authors(owner).iter().copied().chain(unknown.into_iter().flatten())
+fn may_have_had_others(placement: &Placement, owner: OwnerId) -> bool {
+    placement.is_group(owner) || placement.authors(owner).len() > 1
 }
 
 /// FNV-1a. Two ids with one hash only wait for each other.

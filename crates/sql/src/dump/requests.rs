@@ -68,7 +68,7 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
     let Some(fragment) = owner.map(Fragment::requests).filter(is_held) else { return Ok(Vec::new()) };
     let roles = role_names(access)?;
     let mut span = Span { start: fragment.key(&[after, &[0]].concat()), ..fragment.span() };
-    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let (mut rows, mut bytes) = (former_memberships(fragment.owner, after, &roles, access)?, 0);
     loop {
         let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
         for (key, row) in &page.rows {
@@ -77,7 +77,7 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
             let Some(row) = shown(&key[Fragment::BYTES..], key, &record, &roles)? else { continue };
             rows.push(row);
             bytes += key.len() + record.len();
-            if rows.len() == PAGE_ROWS || bytes >= PAGE_BYTES {
+            if rows.len() >= PAGE_ROWS || bytes >= PAGE_BYTES {
                 return Ok(rows);
             }
         }
@@ -116,7 +116,9 @@ fn is_left_out(part: (LayoutId, OwnerId), access: &dyn Access) -> bool {
 pub fn traced_page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
     require_administrator(access)?;
     let Some(ids) = owner.map(Fragment::requests) else { return Ok(Vec::new()) };
-    let (roles, mut rows, mut after) = (role_names(access)?, Vec::new(), ids.key(after));
+    let roles = role_names(access)?;
+    let (first, mut rows, mut after) =
+        (former_memberships(ids.owner, after, &roles, access)?, Vec::new(), ids.key(after));
     while rows.is_empty()
         && let traced @ [.., last] = &access.traceable_requests(&after)?[..]
     {
@@ -125,7 +127,20 @@ pub fn traced_page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access
         }
         after = ids.key(&last.place);
     }
-    Ok(rows)
+    Ok(if rows.is_empty() { rows } else { first.into_iter().chain(rows).collect() })
+}
+
+/// What the first page of the ids of `home` begins with: see [`tidemark_base::Placement::former_members_id`].
+fn former_memberships(
+    home: OwnerId,
+    after: &[u8],
+    roles: &BTreeMap<u32, String>,
+    access: &dyn Access,
+) -> Result<Vec<[Value; 4]>> {
+    let (placement, site) = (access.placement(), SiteId(home.0));
+    let has_left = |&it: &OwnerId| placement.authors(it).contains(&site) && !placement.writers(it).contains(&site);
+    let groups = placement.owners().filter(|&it| after.is_empty() && placement.is_group(it)).filter(has_left);
+    groups.filter_map(|it| shown(&[0], &placement.former_members_id(home, it), &[], roles).transpose()).collect()
 }
 
 fn role_names(access: &mut dyn Access) -> Result<BTreeMap<u32, String>> {

@@ -1,11 +1,12 @@
-//! Turns the receipts in a backup's bases into request ids with empty records, wherever the backup lacks an id's own row.
+//! Turns the receipts in a backup's bases into request ids with empty records, wherever the backup lacks an id's own row,
+//! and keeps what those and the ids say of groups' former members.
 
 use std::collections::BTreeSet;
 use std::sync::RwLock;
 
 use bytes::Bytes;
 use tidemark_archive::Rows;
-use tidemark_base::Fragment;
+use tidemark_base::{Fragment, OwnerId, Placement, Provenance, SiteId};
 
 /// Wraps `write`, which several threads call. `lacks` says whether a key is wanted and has yet to be written.
 pub fn as_ids(
@@ -27,6 +28,29 @@ pub fn as_ids(
         for id in ids {
             rows.extend(lacks(&id)?.then_some((id, Some(Bytes::new()))));
         }
+        write(rows)
+    }
+}
+
+/// Wraps `write` likewise, and adds the [ids of former members](Placement::former_members_id) that the rows call for.
+pub fn with_former_members(
+    write: impl Fn(Rows) -> anyhow::Result<()> + Sync,
+    placement: &Placement,
+) -> impl Fn(Rows) -> anyhow::Result<()> + Sync {
+    move |mut rows| {
+        let mut written = BTreeSet::new();
+        for (key, value) in &rows {
+            let owner = Fragment::of(key).owner;
+            written.extend(Fragment::issuer_of(key).map(|issuer| (OwnerId(issuer.0), owner)));
+            let provenance = value.as_deref().filter(|_| Fragment::of(key).is_requests()).and_then(Provenance::of);
+            written.extend(provenance.into_iter().flat_map(|it| it.parts).map(|part| (owner, part.1)));
+        }
+        let has_left = |&(home, group): &(OwnerId, OwnerId)| {
+            let exists = placement.owners().any(|it| it == group);
+            exists && placement.is_group(group) && !placement.writers(group).contains(&SiteId(home.0))
+        };
+        let ids = written.into_iter().filter(has_left).map(|(home, group)| placement.former_members_id(home, group));
+        rows.extend(ids.map(|id| (id, Some(Bytes::new()))));
         write(rows)
     }
 }

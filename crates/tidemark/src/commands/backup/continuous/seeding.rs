@@ -65,7 +65,8 @@ pub fn fill(
         let holder = sites.keys().zip(&firsts).find(|it| placement.holding(*it.0, Fragment::of(id)).is_some());
         holder.map_or(Ok(true), |(_, folder)| Ok(folder.store().get(id, Position::MAX)?.is_none()))
     };
-    let Merged { mut catalog, shared_catalog, .. } = merge(bucket, choice, placement, receipts::as_ids(write, lacks))?;
+    let write = receipts::with_former_members(receipts::as_ids(write, lacks), placement);
+    let Merged { mut catalog, shared_catalog, .. } = merge(bucket, choice, placement, write)?;
     let ids = BTreeSet::from_iter(table_ids(&catalog)?.into_values());
     for (name, _) in table_ids(&shared_catalog)?.into_iter().filter(|(_, id)| !ids.contains(id)) {
         note!(
