@@ -93,6 +93,11 @@ impl Stack {
         Span { start: self.key(&[&MARK, &[0]]), end: Span::after(&self.key(&[&MARK])) }
     }
 
+    /// Those whose every receipt is before `position`.
+    pub fn bales_before(self, position: Position) -> Span {
+        Span { end: self.key(&[&MARK, &position.to_bytes()]), ..self.bales() }
+    }
+
     fn prefix(self) -> [u8; STACK_BYTES] {
         let mut prefix = [0; STACK_BYTES];
         prefix[..Fragment::BYTES].copy_from_slice(&self.fragment.prefix());

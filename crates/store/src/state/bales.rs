@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rocksdb::{WriteBatch, properties};
-use tidemark_base::{Fragment, LayoutId, OwnerId, Span};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Position, Span};
 use tidemark_core::{DiskError, OpenBales, Stack, Version, unpack_bale};
 
 use super::database::Database;
@@ -85,6 +85,17 @@ impl Database {
                 next = Some(Stack::of(key).map_or_else(|| Span::after(key), |stack| stack.span().end));
                 ControlFlow::Break(())
             })?;
+        }
+        Ok(())
+    }
+
+    /// Removes the files that have only expired bales. Nothing is written among those, so no compaction would come to them for days.
+    pub fn remove_expired_bales(&self) -> Result<(), DiskError> {
+        let (stacks, from) = (Vec::from_iter(self.bales.stacks.lock().keys().copied()), self.collector.requests_from());
+        for expired in stacks.into_iter().map(|stack| stack.bales_before(from)).filter(|_| from > Position::MIN) {
+            self.rocks
+                .delete_file_in_range(encoding::bound(&expired.start), encoding::bound(&expired.end))
+                .map_err(from_rocks)?;
         }
         Ok(())
     }

@@ -60,6 +60,10 @@ impl Collector {
         *self.retention.lock() = Arc::new(retention);
     }
 
+    pub fn requests_from(&self) -> Position {
+        self.retention.lock().requests_from
+    }
+
     pub fn keep_deletions_from(&self, settled: Position) {
         *self.settled.lock() = settled;
     }

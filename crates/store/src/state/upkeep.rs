@@ -63,6 +63,7 @@ impl Drop for Upkeep {
 
 impl Rounds {
     fn run_one(&mut self, database: &Database) -> Result<(), DiskError> {
+        database.remove_expired_bales()?;
         let version_count = database.written.lock().version_count;
         let has_retention = database.retention.lock().is_unflushed;
         if version_count - self.version_count >= VERSIONS_MIN {
@@ -102,8 +103,8 @@ fn run(database: &Database, stopped: &Receiver<()>) {
 
 #[cfg(test)]
 mod tests {
-    use rocksdb::{IteratorMode, WaitForCompactOptions};
-    use tidemark_base::{Position, Tick};
+    use rocksdb::{BottommostLevelCompaction, CompactOptions, IteratorMode, WaitForCompactOptions};
+    use tidemark_base::{Fragment, LayoutId, OwnerId, Position, Tick};
     use tidemark_core::{Batch, Retention, Version};
 
     use super::*;
@@ -151,6 +152,29 @@ mod tests {
         database.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
         let files = database.rocks.live_files().unwrap();
         assert_eq!(files.iter().filter(|file| file.column_family_name == "default").count(), 2);
+    }
+
+    #[test]
+    fn a_file_of_expired_bales_goes_without_a_compaction() {
+        let path = tempfile::tempdir().unwrap();
+        let database = Database::open(path.path(), &Budget::new(MEMORY_BYTES_DEFAULT), Mode::Create).unwrap();
+        let (at, owner) = (|tick| Position::end_of(Tick(tick)), OwnerId(1));
+        for tick in 1..=3 {
+            let key =
+                Fragment::receipts((LayoutId::PRIVATE, owner)).receipt_key(&Fragment::requests(owner).key(b"an id"));
+            let receipts = vec![(key, Version { position: at(tick), number: 1, value: Some("header".into()) })];
+            database.write(&Batch { receipts, ..Default::default() }).unwrap();
+            database.flush().unwrap();
+            let mut only_down = CompactOptions::default();
+            only_down.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
+            database.rocks.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &only_down);
+        }
+        database.set_retention(Retention { requests_from: at(2), ..Default::default() });
+        Rounds::default().run_one(&database).unwrap();
+        assert_eq!(count_versions(&database), 3, "that retention is not durable yet");
+        database.flush().unwrap();
+        Rounds::default().run_one(&database).unwrap();
+        assert_eq!(count_versions(&database), 2);
     }
 
     #[test]
