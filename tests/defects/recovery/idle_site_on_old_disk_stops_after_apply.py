@@ -7,7 +7,7 @@ so as not to "go on without" a committed write. This one has lost none, and with
 up by itself.
 Cause: a change of placement puts records with no rows into each site's streams. crates/core/src/leader/streams/sender.rs,
 `settle_doubt`, takes any record that a holder has and the site lacks for lost data.
-Right outcome: the site catches up, and takes a write.
+Right outcome: the site catches up, and its next write reaches the others. One that has lost a write, even with no holder, still stops.
 In the control there is no change between the copy of the disk and its return.
 """
 
@@ -15,15 +15,18 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _continuous import apply
+from _continuous import apply, sites_of
 from _takeover import fault, patiently, take_over
 from defaults import cluster, not_staged, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }\n[groups]\nG = ["A", "B"]\n'
+EXACT = "SET tidemark.max_lag = 0; SELECT k FROM notes WHERE port = 'G' ORDER BY k"
 CHANGES = {
     "control": lambda folder: None,
     "apply": lambda folder: apply(folder, TOML + '[copies.notes]\nB = ["C"]\n').check_returncode(),
     "retire": lambda folder: (fault(folder, "kill", "C"), take_over(folder, "C", "B")),
+    "twice": lambda folder: [apply(folder, TOML + f'[copies.notes]\n{it} = ["C"]\n').check_returncode() for it in "AG"],
+    "write": lambda folder: (patiently(sites_of(folder)["A"], "INSERT INTO notes VALUES ('A', 9)"), CHANGES["apply"](folder)),
 }
 
 
@@ -44,10 +47,12 @@ def comes_back(change):
         shutil.move(old, node["data_dir"])
         tidemark(folder, "fault", "start", "A")
         time.sleep(5)
-        written = patiently(sites["A"], "INSERT INTO notes VALUES ('A', 1) ON CONFLICT DO NOTHING", 20)
+        written = patiently(sites["A"], "INSERT INTO notes VALUES ('A', 1), ('G', 2) ON CONFLICT DO NOTHING", 20)
+        if written in (0, 2) and (rows := patiently(sites["B"], EXACT)) != [(1,), (2,)]:
+            return f"leaves its holder with {rows}"
         return (
             "serves"
-            if written in (0, 1)
+            if written in (0, 2)
             else "stops with 'has later data'"
             if "has later data" in open(node["log"]).read()
             else f"gives {written}"
@@ -57,4 +62,5 @@ def comes_back(change):
 seen = dict(zip(CHANGES, ThreadPoolExecutor().map(comes_back, CHANGES.values()), strict=False))
 if seen["control"] != "serves":
     not_staged(f"the control {seen['control']}")
-verdict(set(seen.values()) != {"serves"}, f"back on its old disk, the site: {seen}")
+right = dict.fromkeys(CHANGES, "serves") | {"write": "stops with 'has later data'"}
+verdict(seen != right, f"back on its old disk, the site: {seen}")
