@@ -84,7 +84,6 @@ mod tests {
                 feed_bytes_max: 101,
                 request_age_max: seconds(90),
                 slot_bytes_max: None,
-                time: None,
             }),
         ]
     }

@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use tidemark_base::{Moment, Tick};
-use tidemark_wire::event::TimeReading;
 
 /// A wall clock that is further ahead of the cluster than this is wrong. Any less may be the age of the reading.
 const LEAD_MAX: Duration = Duration::from_secs(10);
@@ -21,8 +20,6 @@ const STEP_MAX: Duration = Duration::from_secs(1);
 const SETTLING_READINGS: u16 = 512;
 /// How long after its start a node may wait for another's reading, rather than lead by a wall clock that is in doubt.
 const DOUBT_MAX: Duration = Duration::from_secs(1);
-/// About how long a site's log may go on after its last reading.
-const READING_AGE_MAX: Duration = Duration::from_secs(2);
 /// While it is ahead of a plausible wall clock, it loses one part in this many, which [ages](NetworkTime::age) allow for. Distant sites hear of a lead late, and
 /// understate their lag for as long as it lasts. So once a clock that was 100 ms fast is set right, that ends in 0.8 s.
 const EASING: u64 = 8;
@@ -41,8 +38,6 @@ pub(crate) struct NetworkTime {
     undated_through: Option<Tick>,
     /// The most that it has lost since any earlier time, less what it has been moved forward, and when it last lost any.
     eased: (Duration, Tick),
-    /// See [`Self::note_reading`].
-    before_start: Option<TimeReading>,
     /// How many of [`SETTLING_READINGS`] are left.
     settling: u16,
     started: Moment,
@@ -59,7 +54,6 @@ impl NetworkTime {
             provisional: None,
             undated_through: None,
             eased: Default::default(),
-            before_start: None,
             settling: 0,
             started: now,
             wall_read_at: now,
@@ -72,26 +66,9 @@ impl NetworkTime {
 
     /// How long ago `tick` was. If that cannot be told, it is all the time that there has been.
     pub fn age(self, now: Moment, tick: Tick) -> Duration {
-        let lost_since =
-            |(lost, until): (Duration, Tick), time| lost.min(until.min(time).since(tick) / (EASING as u32 - 1));
-        let age =
-            self.at(now).since(if self.can_date(tick) { tick } else { Tick(0) }) + lost_since(self.eased, self.at(now));
-        let (time, wall) = (self.at(now), self.wall(now));
-        match self.before_start.filter(|it| tick <= it.time + READING_AGE_MAX && wall.since(time) <= LEAD_MAX) {
-            Some(it) => age.max((it.time + wall.since(it.wall)).since(tick) + lost_since(it.eased, it.time)),
-            None => age,
-        }
-    }
-
-    /// For the log, unless the time has always gone with the wall clock, or is too far from it to ease back.
-    pub fn reading(self, now: Moment) -> Option<TimeReading> {
-        let reading = TimeReading { time: self.at(now), wall: self.wall(now), eased: self.eased };
-        Some(reading).filter(|it| it.lead() > 0 && it.time.since(it.wall) <= LEAD_MAX)
-    }
-
-    /// Takes in the log's `reading`. A node starts from its wall clock, which takes the time back by all its lead at once.
-    pub fn note_reading(&mut self, reading: Option<TimeReading>) {
-        self.before_start = reading.filter(|it| it.wall < self.wall(self.started));
+        let (lost, until) = self.eased;
+        let lost_since = lost.min(until.min(self.at(now)).since(tick) / (EASING as u32 - 1));
+        self.at(now).since(if self.can_date(tick) { tick } else { Tick(0) }) + lost_since
     }
 
     fn can_date(self, tick: Tick) -> bool {
@@ -312,20 +289,6 @@ mod tests {
             assert!(readings.iter().all(|&(then, tick)| time.age(now, tick) == now.since(then)), "{now:?}");
         }
         assert_eq!(time.at(Moment(99 * SECOND)), Tick(99 * SECOND));
-    }
-
-    #[test]
-    fn an_age_counts_the_lead_that_a_restart_has_taken_back() {
-        const SECOND: u64 = 1_000_000;
-        let mut time = NetworkTime::from_wall(Moment(0), Tick(0));
-        assert!(time.reading(Moment(0)).is_none());
-        time.hear(Moment(0), Tick(8 * SECOND), Duration::ZERO);
-        for seconds in 0..100 {
-            time.follow_wall(Moment(seconds * SECOND), Tick(seconds * SECOND));
-            let mut restarted = NetworkTime::from_wall(Moment(0), Tick((seconds + 20) * SECOND));
-            restarted.note_reading(time.reading(Moment(seconds * SECOND)));
-            assert_eq!(restarted.age(Moment(SECOND), Tick(8 * SECOND)), Duration::from_secs(seconds + 21));
-        }
     }
 
     #[test]

@@ -375,7 +375,6 @@ mod tests {
             feed_bytes_max: 0,
             request_age_max: Duration::ZERO,
             slot_bytes_max: None,
-            time: None,
         }));
         assert!(member.retention.is_deletion_obsolete(&member.berths.key(b"1"), Position::end_of(Tick(2))));
         for (serial, stage) in (1..).zip([Stage::Announce, Stage::Clear, Stage::Fill]) {

@@ -254,28 +254,6 @@ pub struct GarbageCollection {
     /// The most that the feeds may come to while slots want them. Without it, slots hold nothing.
     #[n(7)]
     pub slot_bytes_max: Option<u64>,
-    /// Set while the site's time is, or has been, ahead of the leader's wall clock.
-    #[n(8)]
-    pub time: Option<Box<TimeReading>>,
-}
-
-/// What a site that restarts as a whole needs, to tell how long ago its earlier ticks were.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
-pub struct TimeReading {
-    #[n(0)]
-    pub time: Tick,
-    #[n(1)]
-    pub wall: Tick,
-    /// The most that the time has lost in easing back, and when it last lost any.
-    #[n(2)]
-    pub eased: (Duration, Tick),
-}
-
-impl TimeReading {
-    /// How far the time was ahead before it began to ease back, in whole hundredths of a second.
-    pub fn lead(&self) -> u128 {
-        (self.time + self.eased.0).since(self.wall).as_millis() / 10
-    }
 }
 
 /// A copy that was found to differ from its writer's. It may be the last good one, and the writer's later updates or a

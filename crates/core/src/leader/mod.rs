@@ -409,7 +409,7 @@ impl Leader {
         let is_staging = self.with_scheduler(host, |scheduler, env| scheduler.stage(env, replica));
         let is_installing = self.installer.poll(replica, &mut self.pending, &self.context.tuning);
         self.review_lanes(host);
-        self.collect_garbage(host);
+        self.collect_garbage(now, &host.replica.state, host.is_disk_full);
         self.name_first_format();
 
         let entry = self.pending.seal(now, host.entry_interval);
@@ -679,8 +679,7 @@ impl Leader {
         Some(target)
     }
 
-    fn collect_garbage(&mut self, host: &Host) {
-        let (now, state) = (host.now, &host.replica.state);
+    fn collect_garbage(&mut self, now: Moment, state: &SiteState, is_disk_full: bool) {
         let (tuning, elapsed) = (&self.context.tuning, now.since(self.collected_at));
         if elapsed >= tuning.upkeep.window / 5 {
             self.collected_at = now;
@@ -700,8 +699,7 @@ impl Leader {
                 stream_bytes_max: tuning.sizes.stream_bytes_max,
                 feed_age_max,
                 feed_bytes_max,
-                slot_bytes_max: (state.feed.has_had_slots() && !host.is_disk_full).then_some(slot_bytes_max),
-                time: host.time.reading(now).map(Box::new),
+                slot_bytes_max: (state.feed.has_had_slots() && !is_disk_full).then_some(slot_bytes_max),
                 request_age_max: tuning.upkeep.request_age_max,
             }));
         }

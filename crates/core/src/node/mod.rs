@@ -522,7 +522,6 @@ impl Node {
                 retention.settled = retention.settled.min(leader.oldest_overlaid());
             }
             self.time.note_log(now, self.replica.state.frontier.clock(tidemark_base::Lane::Early));
-            self.time.note_reading(self.replica.state.history.time);
             let view = self.replica.seal(&mut batch, self.time);
             let outcomes = self.gateway.take_answers(now, view.position());
             self.storage.has_unreleased |= !outcomes.is_empty();

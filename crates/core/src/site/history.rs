@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Placement, Position, SiteId};
-use tidemark_wire::event::{GarbageCollection, KeptCopy, TimeReading};
+use tidemark_wire::event::{GarbageCollection, KeptCopy};
 use tidemark_wire::promises::PreparedRows;
 
 use super::Frontier;
@@ -31,8 +31,6 @@ pub(crate) struct History {
     /// A present within the tick at which the clock stands, and the site's age then.
     #[n(4)]
     standstill: Option<(Duration, Position)>,
-    #[n(5)]
-    pub time: Option<TimeReading>,
 }
 
 impl History {
@@ -54,10 +52,6 @@ impl History {
         unsettled_from: Position,
     ) {
         self.age += collection.elapsed;
-        // A restart forgets a lead, which still counts for the copies that have stood since.
-        let (reading, oldest) = (collection.time.as_deref().copied(), self.retention.oldest_read().tick);
-        let is_needed = |old: &TimeReading| oldest <= old.time && reading.is_none_or(|new| new.lead() < old.lead());
-        self.time = self.time.filter(is_needed).or(reading);
         if self.milestones.back().is_none_or(|(age, _)| self.age - *age >= collection.request_age_max / 64) {
             self.milestones.push_back((self.age, frontier.present()));
         }
