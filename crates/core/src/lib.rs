@@ -72,7 +72,7 @@ pub use tidemark_consensus::{
 };
 pub use tidemark_wire::client::{
     CopiesRead, Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Reliance, Request, RowGrant, RowRequest,
-    RowUses, Sender, Ticket, Window,
+    RowUses, Sender, Strain, Ticket, Window,
 };
 pub use tidemark_wire::message::Keepsake;
 pub use tidemark_wire::stream::Version;

@@ -1,6 +1,7 @@
 //! A client's connection once it has logged in: the sockets, clocks and threads behind its session.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use tidemark_base::{Moment, Plan, Workload};
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Queueing, Refusal, Request, View, Wait};
 use tidemark_executor::Call;
+use tidemark_session::door::{Door, NeedsBeats, Probe, Visitor};
 use tidemark_session::{
     Cancelled, Coroutine, Host, Interruption, Location, Login, Metric, Ran, Session, StatementShape, Submission,
 };
@@ -19,7 +21,6 @@ use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::door::{Passage, Places};
 use crate::ledger::Ledger;
 use crate::protocol::{Frame, Hangup, Socket, reply, tag};
 use crate::registry::{Registration, Revocation};
@@ -46,8 +47,7 @@ struct Connection {
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
     ledger: Ledger,
-    /// The open transaction's, if it has come to the doors.
-    places: Option<Result<Places, Box<Passage>>>,
+    visitor: Visitor,
     /// Ends a wait inside a transaction. Moving a timer on costs far less than making one for each statement.
     idle_timer: Option<Pin<Box<Sleep>>>,
     /// Whether its last request of the open transaction has stood in line for rows. See [`precedence`].
@@ -59,8 +59,10 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
     reply::backend_key(&mut socket.output, registration.key);
     let shared = front.sessions.clone();
     socket.move_to(&shared.memory.share_of(&login));
+    let role = login.identity.as_ref().map(|identity| identity.serial);
     let connection = Connection {
-        role_threads: front.threads_of(login.identity.as_ref().map(|identity| identity.serial)),
+        role_threads: front.threads_of(role),
+        visitor: Visitor::new(front.door.clone(), role),
         front,
         socket,
         registration,
@@ -69,7 +71,6 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
         is_confined: login.is_confined,
         resumed: Instant::now(),
         ledger: Ledger::default(),
-        places: None,
         idle_timer: None,
         is_holder: false,
     };
@@ -353,34 +354,36 @@ impl Host for Connection {
         self.front.coroutines.start(self.front.threads.first(), work)
     }
 
-    fn admits(&mut self, now: Moment, is_under_way: bool) -> bool {
-        self.front.shedding.admits(now, &self.front.doors.site) || is_under_way
+    #[inline]
+    fn note_statement(&mut self, now: Moment) {
+        if let Some(probe) = self.visitor.note_statement(now) {
+            tokio::spawn(send_round(self.front.clone(), probe));
+        }
     }
 
     fn enter(&mut self, kind: StatementShape, is_under_way: bool) -> bool {
-        if !matches!(self.places, Some(Ok(_))) {
-            self.places = Some(self.front.doors.enter(kind, is_under_way).map_err(Box::new));
-        }
-        matches!(self.places, Some(Ok(_)))
+        self.visitor.enter(|| self.front.backend.now(), kind, is_under_way)
     }
 
     async fn wait_at_door(&mut self, time_max: Option<Duration>) -> Result<bool, Cancelled> {
-        let Some(Err(passage)) = self.places.take() else { unreachable!("it has failed to enter") };
-        let _waiting = self.registration.signals.caller.watch.waiting(Wait::Door, None);
-        let places = tokio::select! {
+        let signals = &self.registration.signals;
+        let _waiting = signals.caller.watch.waiting(Wait::Door, None);
+        let is_let_in = tokio::select! {
             biased;
-            places = passage.wait() => places,
-            () = sleep(time_max.unwrap_or(Duration::MAX)) => None,
-            cancelled = self.stopped() => return Err(cancelled),
+            is_let_in = poll_fn(|context| self.visitor.poll_turn(context)) => Ok(is_let_in),
+            () = sleep(time_max.unwrap_or(Duration::MAX)) => Ok(false),
+            () = signals.cancelled_or_revoked() => Err(Cancelled),
+            () = self.socket.closed() => Err(Cancelled),
         };
-        (self.places, self.resumed) = (places.map(Ok), Instant::now());
-        Ok(self.places.is_some())
+        if !matches!(is_let_in, Ok(true)) {
+            self.visitor.leave();
+        }
+        self.resumed = Instant::now();
+        is_let_in
     }
 
     async fn submit(&mut self, request: Request) -> Submission {
-        if let Some(Ok(places)) = self.places.as_mut().filter(|_| request.window.is_some()) {
-            places.give_back();
-        }
+        self.visitor.note_request(&request);
         self.is_holder = matches!(request.queueing, Some(Queueing::Join(..)));
         let Submitted { ticket, mut outcome } = self.front.backend.submit(request);
         self.registration.signals.set_ticket(Some(ticket));
@@ -395,10 +398,11 @@ impl Host for Connection {
         self.registration.signals.set_ticket(None);
         precedence::give_way(self.is_holder).await;
         self.resumed = Instant::now();
-        if let (Ok(Outcome::Finished(finished)), Some(Ok(places))) = (&outcome, &self.places) {
-            self.front.doors.note_answer(places, finished);
+        let outcome = outcome.unwrap_or(Outcome::Unknown);
+        if let Some(need) = self.visitor.note_outcome(self.front.backend.now(), &outcome) {
+            tokio::spawn(beat(self.front.clone(), need));
         }
-        Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled }
+        Submission { outcome, was_cancelled }
     }
 
     async fn submit_within_timeout(&mut self, request: Request) -> Option<Submission> {
@@ -451,7 +455,8 @@ impl Host for Connection {
 
     fn note_transaction_over(&mut self) {
         self.ledger.forget(&self.registration);
-        (self.places, self.is_holder) = (None, false);
+        self.visitor.leave();
+        self.is_holder = false;
     }
 
     fn record(&self, metric: Metric) {
@@ -459,6 +464,27 @@ impl Host for Connection {
             Metric::Committed { is_write, latency } => self.front.tally.count_commit(is_write, latency),
             Metric::Failed { is_write, code } => self.front.tally.count_error(is_write, code),
             Metric::Refused(refusal) => self.front.tally.count_blame(refusal),
+        }
+    }
+}
+
+async fn send_round(front: Arc<Front>, probe: Probe) {
+    let mut next = Some(probe);
+    while let Some(probe) = next {
+        // It then goes behind those whose sockets have become ready, too.
+        tokio::task::yield_now().await;
+        let need;
+        (next, need) = front.door.note_probe(front.backend.now(), probe);
+        need.into_iter().for_each(|need| drop(tokio::spawn(beat(front.clone(), need))));
+    }
+}
+
+/// Runs for as long as the door has a limit.
+async fn beat(front: Arc<Front>, _: NeedsBeats) {
+    loop {
+        sleep(Door::BEAT).await;
+        if !front.door.beat(front.backend.now()) {
+            return;
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The front door: clients' sockets, their logins, and the threads that their sessions run on.
 //!
 //! `listener` accepts a connection and takes it through `protocol::login`. `connection` then runs a
-//! [`tidemark_session::Session`] on it, which decides everything about statements and transactions. `door` holds new
-//! blocks and writes back under overload, and `shedding` refuses what is still too much for these threads. `index_builder`, `validation_lease`, `schema_cleanup` and `voters` are the
+//! [`tidemark_session::Session`] on it, which decides everything about statements and transactions.
+//! `index_builder`, `validation_lease`, `schema_cleanup` and `voters` are the
 //! node's own clients. `activity` lists and signals the connections of the whole site. `ledger` accounts for each
 //! statement.
 
@@ -14,7 +14,6 @@ mod config;
 mod connection;
 mod coroutine;
 mod counter_teller;
-mod door;
 mod herald;
 mod index_builder;
 mod ledger;
@@ -26,7 +25,6 @@ mod redirection;
 mod registry;
 mod schema_cleanup;
 mod shared;
-mod shedding;
 mod spare_core;
 mod statements;
 mod surveyor;

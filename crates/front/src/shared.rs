@@ -4,16 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use tidemark_session::Shared;
+use tidemark_session::door::Door;
 use tokio::sync::Semaphore;
 
 use crate::accounts::Accounts;
 use crate::activity::Inquirer;
-use crate::door::Doors;
 use crate::memory::client_pools;
 use crate::protocol::login::Gate;
 use crate::redirection::Redirection;
 use crate::registry::Registry;
-use crate::shedding::Shedding;
 use crate::threads::Threads;
 use crate::{Backend, FrontConfig, Limits, LogThrottle, SpareCore, SqlExecutor, Tally};
 use tidemark_base::PerWorkload;
@@ -40,8 +39,7 @@ pub struct Front {
     role_threads_max: usize,
     /// The queue for the client threads that readers join once they have had their turn. See `Connection::yield_now`.
     pub reader_queue: Semaphore,
-    pub shedding: Arc<Shedding>,
-    pub doors: Doors,
+    pub door: Arc<Door>,
     pub tally: Arc<Tally>,
     pub registry: Arc<Registry>,
     pub inquirer: Arc<Inquirer>,
@@ -109,8 +107,7 @@ impl Front {
             redirection: Redirection::default(),
             wrong_password_warning: LogThrottle::default(),
             full_warning: LogThrottle::default(),
-            shedding: Arc::default(),
-            doors: Doors::default(),
+            door: Arc::default(),
             threads: Threads::new(config.threads),
             tally: config.tally,
             limits: config.limits,

@@ -115,9 +115,8 @@ pub trait Host {
         None
     }
 
-    /// Whether the node can take on a new transaction. If not, the transaction is refused as overload.
-    /// One that `is_under_way` is only counted.
-    fn admits(&mut self, now: Moment, is_under_way: bool) -> bool;
+    /// Some calls are about to run. This and the next two are for the node's [door](crate::door).
+    fn note_statement(&mut self, now: Moment);
 
     /// Whether the site has room for a block or a write, whose `kind` is its first statement's. It always has for one that
     /// `is_under_way`, or has entered before. If not, [`Self::wait_at_door`] must follow.

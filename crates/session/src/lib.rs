@@ -28,6 +28,7 @@ mod block;
 mod claims;
 mod cursors;
 mod describe;
+pub mod door;
 mod errands;
 pub mod errors;
 mod forecast;

@@ -13,7 +13,7 @@
 //! | role | files |
 //! | --- | --- |
 //! | what a seed is | `mix`, `topology`, `dice` |
-//! | the world that a node meets | `simulation` (the event loop), `machine` with its `writers` and `transfers`, `disk` and its `rot`, `network`, `clock` |
+//! | the world that a node meets | `simulation` (the event loop), `machine` with its `threads`, `writers` and `transfers`, `disk` and its `rot`, `network`, `clock` |
 //! | clients | `workload` draws `program`s; `clients`, `readers` and `lockers` send them |
 //! | SQL clients | `sql` runs real sessions and the real executor instead, in a second run of one seed in seven |
 //! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
@@ -54,6 +54,7 @@ mod settlements;
 mod simulation;
 mod sql;
 mod tampering;
+mod threads;
 mod time_gaps;
 mod topology;
 mod trace;
@@ -81,5 +82,6 @@ pub use runner::{
 };
 pub use simulation::{Report, Simulation};
 pub use sql::ScriptedSession;
+pub use threads::Costs;
 pub use trace::with_trace;
 pub use upgrading::{NEXT_FORMAT, Release};

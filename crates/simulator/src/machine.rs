@@ -21,7 +21,8 @@ use crate::history::{BackgroundRun, ORDINARY_BYTES_MAX, ORDINARY_UNITS_MAX};
 use crate::program::{REFUSED_MEMORY, RUNS, STALLED};
 use crate::readers::Reader;
 use crate::simulation::{Event, Simulation};
-use crate::sql::{Address, SessionTask};
+use crate::sql::{Address, DoorTask, SessionTask};
+use crate::threads::{Thread, Threads};
 use crate::transfers::{Transfer, TransferStep};
 use crate::writers::{Write, Writers};
 
@@ -71,6 +72,7 @@ pub struct Process {
     /// What the store has last been told to keep.
     pub retention: Retention,
     pub writers: Writers,
+    pub threads: Threads,
     /// The snapshot that the node last asked for.
     pub transfer: Option<Transfer>,
     /// Which of the history's background runs has the site to itself here.
@@ -95,6 +97,9 @@ pub enum Task {
     Digest(DigestJob),
     Read(Box<Reader>),
     Session(Address, SessionTask),
+    Door(DoorTask),
+    /// The thread has done what it was busy with.
+    Free(Thread),
     Chores,
 }
 
@@ -127,7 +132,13 @@ impl Process {
             spins: 0,
             writers: Writers::new(applied),
             transfer: None,
+            threads: Threads::default(),
         }
+    }
+
+    /// Whether it still wants the wake-up that it asked for.
+    pub fn is_woken_at(&mut self, at: Duration) -> bool {
+        self.wake.take_if(|wake| *wake == at).is_some()
     }
 
     pub fn is_applying(&self) -> bool {
@@ -143,6 +154,13 @@ impl Simulation {
             backlog.push(task);
             return Ok(());
         }
+        match self.mix.costs {
+            Some(costs) => self.perform_in_turn(node, task, costs),
+            None => self.perform_now(node, task),
+        }
+    }
+
+    pub(crate) fn perform_now(&mut self, node: NodeId, task: Task) -> Result<(), Violation> {
         let _span = tracing::info_span!("on", node = %self.name(node)).entered();
         if let Task::Input(Input::Message { from, message }) = &task
             && message.has_sure_time()
@@ -154,7 +172,7 @@ impl Simulation {
         let performed = match task {
             Task::Input(input) => self.input(node, input),
             Task::ReadWallClock => self.input(node, Input::WallClock(self.machine(node).wall_zero + self.now)),
-            Task::Wake(at) if self.process(node).wake.take_if(|wake| *wake == at).is_some() => self.poll(node),
+            Task::Wake(at) if self.process(node).is_woken_at(at) => self.poll(node),
             Task::Wake(_) => Ok(()),
             Task::Write(write) => self.finish_write(node, write),
             Task::WithdrawStop => self.withdraw_stop(node),
@@ -197,6 +215,11 @@ impl Simulation {
                 Ok(())
             }
             Task::Session(address, task) => self.advance_session(node, address, task),
+            Task::Door(task) => {
+                self.attend_door(node, task);
+                Ok(())
+            }
+            Task::Free(_) => unreachable!("only work that takes time has an end"),
             Task::Chores => {
                 self.do_chores(node);
                 Ok(())
@@ -295,6 +318,10 @@ impl Simulation {
         if let Err(error) = process.node.handle(process.clock.read(now), input) {
             return self.disk_failed(node, &error);
         }
+        if self.mix.costs.is_some() {
+            // Its turn ends with a poll.
+            return Ok(());
+        }
         if self.dice.chance(self.mix.batching) {
             let delay = self.dice.up_to(POLL_DELAY_MAX);
             self.wake_by(node, now + delay);
@@ -325,6 +352,7 @@ impl Simulation {
             }
             Output::WithdrawStop => self.begin_to_withdraw_stop(node),
             Output::Apply(apply) => {
+                self.process(node).threads.rows += apply.batch.versions.len() as u32;
                 if apply.view.is_some() {
                     self.history.time_gaps.note_view_made(node, apply.batch.applied);
                 }

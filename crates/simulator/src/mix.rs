@@ -51,6 +51,8 @@ pub struct Mix {
     pub collection: f64,
     /// See [`tidemark_core::Load::cycle`].
     pub cycle: Duration,
+    /// Without these, work takes no time.
+    pub costs: Option<crate::Costs>,
 }
 
 /// Some states need several unlikely things at once. A share of the seeds is spent on arranging those.
@@ -95,6 +97,7 @@ impl Mix {
             batching: 0.5,
             collection: 0.02,
             cycle: Duration::ZERO,
+            costs: None,
         }
     }
 
@@ -346,6 +349,7 @@ impl Mix {
     fn draw_for(dice: &mut Dice, theme: Theme, plan: Plan) -> Self {
         let sites = plan.placement.site_count();
         let mut mix = Self {
+            costs: None,
             has_upgrade: false,
             tuning: draw_tuning(dice, &plan),
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
@@ -492,8 +496,8 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
     tuning.leases.lease_max = dice.pick(&[usual.leases.lease_max, millis(60)]);
     tuning.limits.transaction_rows_max = dice.pick(&[usual.limits.transaction_rows_max, 6]);
     tuning.limits.requests_max = dice.pick(&[usual.limits.requests_max, usual.limits.requests_max, 8]);
-    tuning.limits.waiting_work_max = dice.pick(&[usual.limits.waiting_work_max, Duration::from_micros(20)]);
-    tuning.limits.shed_from = dice.pick(&[usual.limits.shed_from, 4]);
+    tuning.limits.prefetch_from_work = dice.pick(&[usual.limits.prefetch_from_work, Duration::from_micros(3)]);
+    tuning.limits.prefetch_from = dice.pick(&[usual.limits.prefetch_from, 4]);
     tuning.clocks.interest_max = dice.pick(&[usual.clocks.interest_max, millis(1000), millis(100)]);
     tuning.sizes.log_bytes_max = dice.pick(&[usual.sizes.log_bytes_max, 20_000, 1000]);
     tuning.sizes.flush_bytes = dice.pick(&[usual.sizes.flush_bytes, 10_000, 1000]);

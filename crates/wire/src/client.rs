@@ -39,7 +39,7 @@ pub struct Request {
     /// For a retry that need not have all its rows to itself from the start.
     #[n(7)]
     pub uses: Option<Box<RowUses>>,
-    /// Its client has had answers from this transaction, so under overload others are shed first.
+    /// Its client has had answers from this transaction, so it waits at no door.
     #[cbor(n(8), default)]
     pub is_under_way: bool,
     /// If it is long and meets conflicts, it would rather be refused than hold up many other writes.
@@ -274,7 +274,7 @@ pub struct Finished {
 /// The leader asks the nodes to send less. See `core/src/leader/commit/strain.rs`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Strain {
-    /// Of everything.
+    /// Of whatever brings it the most work.
     #[n(0)]
     pub of_site: bool,
     /// Of transactions like this one.
@@ -286,6 +286,9 @@ pub struct Strain {
     /// This asks for nothing. It tells the node that transactions like this one are wide writes.
     #[n(3)]
     pub is_wide: bool,
+    /// What this one has cost, so that the node can tell which kinds are to blame.
+    #[n(4)]
+    pub work: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

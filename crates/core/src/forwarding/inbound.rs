@@ -21,7 +21,7 @@ use crate::{Outcome, Output, Refusal, Request, Sender, Term, Ticket};
 const MEMORY: Duration = Duration::from_secs(10);
 /// This many may always be with the gateway. More are let through only while fewer than this are ready to run at the leader...
 const READY_MAX: usize = 8;
-/// ...and never so many that they alone would make it shed the site's own.
+/// ...and never so many that they alone would fill its queue.
 const SUBMITTED_MAX: usize = 256;
 const LINE_MAX: usize = 2048;
 /// Of programs and outcomes. Two of the largest fit.

@@ -29,4 +29,8 @@ impl Leader {
     pub fn ready_count(&self) -> usize {
         self.scheduler.ready_count()
     }
+
+    pub fn work_done(&self) -> u64 {
+        self.scheduler.work_done()
+    }
 }

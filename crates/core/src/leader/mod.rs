@@ -495,7 +495,7 @@ impl Leader {
         host.majority_at = host.majority_at.max(self.pending.backed_at);
         let (now, replica) = (host.now, host.replica);
         let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
-        self.contacts.is_strained = self.scheduler.strain.has_been_queueing(now);
+        self.contacts.is_strained = self.scheduler.strain.is_crowded_by_copies(now);
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
         self.wake_at = self.wake_at.min(self.contacts.next_question_at(now)).min(self.contacts.next_call_at());
         self.wake_at = self.wake_at.min(self.contacts.next_far_ping_at(now));

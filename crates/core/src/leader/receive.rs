@@ -82,6 +82,7 @@ impl Leader {
         let Packet { stream_id, through, marks, tide, tenure, stamp, idle, .. } = packet;
         self.clocks.tides.note_announcement(writer, marks.early, tide);
         self.contacts.note_received(writer, &items);
+        self.scheduler.strain.note_copies(host.now, &items);
         let sent = is_dropping.then_some(packet.sent);
         let idle = idle.filter(|_| is_idle_news).map(Box::new);
         self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, stamp, sent, idle });

@@ -15,6 +15,11 @@ impl Node {
         }
     }
 
+    /// By the runs on its own thread since it began to lead, in the units of [`tidemark_base::Access::spend`].
+    pub fn work_done(&self) -> u64 {
+        self.leader.as_ref().map_or(0, |leader| leader.work_done())
+    }
+
     pub fn pulse(&self, now: Moment) -> Pulse {
         let (placement, tuning) = (self.context.placement(), &self.context.tuning);
         let mut pulse = Pulse {

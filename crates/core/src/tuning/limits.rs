@@ -35,11 +35,10 @@ pub struct Limits {
     pub measures_memory: bool,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
-    /// A leader also sheds them while its waiting transactions would take this long to run. Those that wait for a tide
-    /// all run at it, so this is the most that one site adds to a period.
-    pub waiting_work_max: Duration,
-    /// Fewer waiting transactions than this are never too many, however slow they were.
-    pub shed_from: usize,
+    /// A leader has other threads run new transactions ahead while this many are waiting...
+    pub prefetch_from: usize,
+    /// ...and would take this long to run.
+    pub prefetch_from_work: Duration,
 }
 
 impl Limits {
@@ -67,8 +66,8 @@ impl Default for Limits {
             statement_memory_max: PerWorkload { read: 256 << 20, write: 384 << 20 },
             measures_memory: false,
             requests_max: 20_000,
-            waiting_work_max: Duration::from_millis(200),
-            shed_from: 500,
+            prefetch_from: 500,
+            prefetch_from_work: Duration::from_millis(33),
         }
     }
 }

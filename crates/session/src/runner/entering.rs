@@ -9,14 +9,10 @@ use crate::transaction::{Ending, Transaction};
 use crate::{Cancelled, Host, StatementShape, Submission};
 
 impl<H: Host> Runner<H> {
-    /// Whether the node takes on the transaction's next calls. However busy it is, it sees a block through, and its retry too.
-    pub fn admits(&mut self, transaction: &Transaction, now: Moment) -> bool {
-        self.host.admits(now, transaction.has_answered() || self.retries.awaits(transaction, now))
-    }
-
     /// Whether its next calls may run now. Otherwise they would begin a block, which must first [wait](Self::wait_at_door).
     #[inline]
     pub fn enter(&mut self, transaction: &Transaction, ending: Ending, now: Moment) -> bool {
+        self.host.note_statement(now);
         let first = transaction.first_call().filter(|_| ending == Ending::StayOpen && !transaction.has_answered());
         first.is_none_or(|first| {
             let is_under_way = self.keeps_place || self.retries.awaits(transaction, now);

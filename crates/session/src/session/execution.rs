@@ -58,8 +58,6 @@ impl<H: Host> Session<H> {
         let mut at_door = None;
         let progress = if let Err(error) = standby {
             Ok(Conclusion::Failed(None, Cause::Error(error)))
-        } else if !self.runner.admits(&transaction, limit.began) {
-            Ok(Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)))
         } else if self.runner.enter(&transaction, ending, limit.began) {
             self.runner.begin(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit)
         } else {

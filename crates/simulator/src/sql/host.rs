@@ -15,6 +15,7 @@ use bytes::Bytes;
 use tidemark_base::Moment;
 use tidemark_base::Workload;
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View};
+use tidemark_session::door::{Door, NeedsBeats, Probe, Visitor};
 use tidemark_session::protocol::{Frame, Hangup};
 use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Shared, Submission};
 use tidemark_sql::Validation;
@@ -39,8 +40,12 @@ pub struct Port {
     pub outcome: Option<Outcome>,
     pub to_client: Vec<u8>,
     pub effects: Vec<Effect>,
-    /// The chance that a transaction is refused as overload.
+    /// The chance that a transaction is refused as overload, although the door would let it in.
     pub shedding: f64,
+    /// Whether it goes ahead of any line at the door, to show what the site could do without one.
+    pub goes_first: bool,
+    /// Has it polled again, when its turn at the door has come.
+    pub waker: Waker,
     dice: Dice,
 }
 
@@ -54,16 +59,24 @@ pub enum Effect {
     /// Cancels the request that it is waiting for.
     Cancel,
     PollAt(Moment),
+    Probe(Probe),
+    Beat(NeedsBeats),
     RanInBackground,
     KeepLease(Lease),
     /// It sleeps until there is memory for its statement, or an advisory lock or a validated index.
     Slept,
 }
 
-struct SimulatedHost(Rc<RefCell<Port>>);
+struct SimulatedHost(Rc<RefCell<Port>>, Visitor, AtDoor);
+
+/// Why a transaction has failed to enter.
+enum AtDoor {
+    IsInLine,
+    IsShed,
+}
 
 impl SimulatedSession {
-    pub fn new(shared: Arc<Shared>, login: Login, seed: u64) -> Self {
+    pub fn new((shared, door): (Arc<Shared>, Arc<Door>), login: Login, seed: u64) -> Self {
         let port = Rc::new(RefCell::new(Port {
             now: Moment(0),
             view: None,
@@ -73,15 +86,19 @@ impl SimulatedSession {
             to_client: Vec::new(),
             effects: Vec::new(),
             shedding: 0.005,
+            goes_first: false,
+            waker: Waker::noop().clone(),
             dice: Dice::new(seed),
         }));
-        let mut session = Session::new(SimulatedHost(port.clone()), shared, login);
+        let visitor = Visitor::new(door, login.identity.as_ref().map(|identity| identity.serial));
+        let mut session = Session::new(SimulatedHost(port.clone(), visitor, AtDoor::IsInLine), shared, login);
         Self { port, future: Box::pin(async move { session.run().await.0 }) }
     }
 
     /// Runs it until it must wait. Gives the reason if it has ended instead.
     pub fn poll(&mut self) -> Poll<Hangup> {
-        self.future.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        let waker = self.port.borrow().waker.clone();
+        self.future.as_mut().poll(&mut Context::from_waker(&waker))
     }
 }
 
@@ -211,21 +228,42 @@ impl Host for SimulatedHost {
         Ok(work(self.view(), self.now(), Budget { units: u64::MAX, interrupted: &|| false, sender: None }))
     }
 
-    fn admits(&mut self, _: Moment, is_under_way: bool) -> bool {
-        let Port { dice, shedding, .. } = &mut *self.0.borrow_mut();
-        is_under_way || !dice.chance(*shedding)
+    fn note_statement(&mut self, now: Moment) {
+        if let Some(probe) = self.1.note_statement(now) {
+            self.ask(Effect::Probe(probe));
+        }
     }
 
-    /// The door's refusals would be no different from those above, nor its waits from a slow client's.
-    fn enter(&mut self, _: tidemark_session::StatementShape, _: bool) -> bool {
-        true
+    fn enter(&mut self, kind: tidemark_session::StatementShape, is_under_way: bool) -> bool {
+        let Port { dice, shedding, now, goes_first, .. } = &mut *self.0.borrow_mut();
+        let is_shed = !is_under_way && self.1.is_outside() && dice.chance(*shedding);
+        self.2 = if is_shed { AtDoor::IsShed } else { AtDoor::IsInLine };
+        !is_shed && self.1.enter(|| *now, kind, is_under_way || *goes_first)
     }
 
-    async fn wait_at_door(&mut self, _: Option<Duration>) -> Result<bool, Cancelled> {
-        unreachable!("every transaction enters at once")
+    async fn wait_at_door(&mut self, time_max: Option<Duration>) -> Result<bool, Cancelled> {
+        if let AtDoor::IsShed = self.2 {
+            return Ok(false);
+        }
+        let end = time_max.map(|time_max| self.now() + time_max);
+        end.into_iter().for_each(|end| self.ask(Effect::PollAt(end)));
+        let is_let_in = poll_fn(|context| match (self.1.poll_turn(context), &mut *self.0.borrow_mut()) {
+            (Poll::Ready(is_let_in), _) => Poll::Ready(Ok(is_let_in)),
+            (_, port) if end.is_some_and(|end| port.now >= end) => Poll::Ready(Ok(false)),
+            (_, port) => match std::mem::take(&mut port.has_cancel_request) {
+                true => Poll::Ready(Err(Cancelled)),
+                false => Poll::Pending,
+            },
+        })
+        .await;
+        if !matches!(is_let_in, Ok(true)) {
+            self.1.leave();
+        }
+        is_let_in
     }
 
     async fn submit(&mut self, request: Request) -> Submission {
+        self.1.note_request(&request);
         self.ask(Effect::Submit { request, awaits_outcome: true });
         let mut was_cancelled = false;
         let outcome = self.until(|port| {
@@ -235,7 +273,11 @@ impl Host for SimulatedHost {
             }
             port.outcome.take()
         });
-        Submission { outcome: outcome.await, was_cancelled }
+        let outcome = outcome.await;
+        if let Some(need) = self.1.note_outcome(self.now(), &outcome) {
+            self.ask(Effect::Beat(need));
+        }
+        Submission { outcome, was_cancelled }
     }
 
     async fn submit_within_timeout(&mut self, request: Request) -> Option<Submission> {
@@ -277,4 +319,8 @@ impl Host for SimulatedHost {
     }
 
     fn record(&self, _: Metric) {}
+
+    fn note_transaction_over(&mut self) {
+        self.1.leave();
+    }
 }

@@ -8,6 +8,7 @@ mod background;
 mod check;
 mod client;
 mod contest;
+mod doors;
 mod forwarding;
 mod host;
 mod loss;
@@ -33,6 +34,8 @@ use tidemark_session::{Limits, Location, Login, Shared};
 use self::background::Background;
 use self::check::Check;
 use self::client::{Client, Connection, Sending};
+pub use self::doors::DoorTask;
+use self::doors::Doors;
 use self::host::{Effect, SimulatedSession};
 use self::loss::LostSite;
 use self::request::{Attempt, Drawing, Habits, Request, Told, held};
@@ -54,6 +57,7 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 pub struct SqlClients {
     /// What the sessions of each running node share.
     nodes: BTreeMap<NodeId, Arc<Shared>>,
+    doors: Doors,
     background: BTreeMap<NodeId, Background>,
     clients: Vec<Client>,
     /// None until the schema has been made.
@@ -64,6 +68,8 @@ pub struct SqlClients {
     lost_site: LostSite,
     /// By client, for those that a script drives: the replies so far to its last query.
     scripted: BTreeMap<usize, Vec<wire::Reply>>,
+    /// Those of them that have been answered since a script last asked.
+    answered: BTreeSet<usize>,
     /// By request: where it committed, as the disks show it.
     receipts: BTreeMap<usize, Position>,
     /// By provisional index: where it was dropped, and when a disk first showed that.
@@ -496,7 +502,8 @@ impl Simulation {
             settings,
             location: Location { plan, site },
         };
-        let mut session = SimulatedSession::new(sql.nodes[&node].clone(), login, seed);
+        let mut session = SimulatedSession::new((sql.nodes[&node].clone(), sql.doors.of(node)), login, seed);
+        session.port.borrow_mut().waker = sql.doors.waker(node, Address(index, number));
         // The greeting is of no interest.
         assert!(session.poll().is_pending());
         session.port.borrow_mut().to_client.clear();
@@ -514,6 +521,7 @@ impl Simulation {
         let Some(sql) = &mut self.sql else { return Arc::new(Interpreter) };
         let (executor, limits) = (Arc::new(SqlExecutor::new().without_stopwatch()), Limits::default());
         sql.background.remove(&node);
+        sql.doors.renew(node);
         let memory = client_pools(limits.memory_bytes_max);
         sql.nodes.insert(
             node,
@@ -652,6 +660,8 @@ impl Simulation {
                     self.assign(node, delay, Task::Session(address, SessionTask::Poll));
                 }
                 Effect::Slept => {}
+                Effect::Probe(probe) => self.assign(node, Duration::ZERO, Task::Door(DoorTask::Probe(probe))),
+                Effect::Beat(need) => self.begin_beats(node, need),
                 Effect::KeepLease(lease) => self.keep_lease(node, lease),
                 Effect::RanInBackground => self.coverage.reach(Path::SqlRanInBackground),
                 Effect::Submit { request, awaits_outcome } => {
@@ -672,6 +682,7 @@ impl Simulation {
                 }
             }
         }
+        self.poll_woken_sessions();
     }
 
     /// Has a client go on with its attempt, unless that has been ended meanwhile by the loss of its connection.

@@ -1,5 +1,6 @@
 //! Sessions that a script drives query by query. What depends on milliseconds can be tested so, however busy the machine is.
 
+use std::collections::BTreeSet;
 use std::task::Poll;
 
 use tidemark_base::NodeId;
@@ -13,6 +14,12 @@ use crate::simulation::Simulation;
 
 #[derive(Clone, Copy)]
 pub struct ScriptedSession(Address, NodeId);
+
+impl ScriptedSession {
+    pub fn number(self) -> usize {
+        self.0.0
+    }
+}
 
 impl Simulation {
     /// Connects to a node, which must serve, as the founder.
@@ -32,6 +39,12 @@ impl Simulation {
         ScriptedSession(Address(index, connection.number), node)
     }
 
+    /// The session is never held up at its node's door.
+    pub fn let_go_first(&mut self, ScriptedSession(address, _): ScriptedSession) {
+        let connection = self.sql().clients[address.0].connection.as_ref().expect("the node has not stopped");
+        connection.session.port.borrow_mut().goes_first = true;
+    }
+
     pub fn send_query(&mut self, ScriptedSession(address, node): ScriptedSession, text: &str) -> Result<(), Violation> {
         let connection = self.sql().clients[address.0].connection.as_ref().expect("the node has not stopped");
         connection.session.port.borrow_mut().from_client.push_back(wire::query(text));
@@ -49,6 +62,11 @@ impl Simulation {
             _ => None,
         });
         matches!(replies.last(), Some(Reply::Ready(_))).then(|| Vec::from_iter(shown).join("; "))
+    }
+
+    /// The numbers of the sessions that have been answered since this was last asked.
+    pub fn take_answered(&mut self) -> BTreeSet<usize> {
+        std::mem::take(&mut self.sql().answered)
     }
 
     pub(super) fn advance_scripted_session(
@@ -72,6 +90,13 @@ impl Simulation {
             return Err(Violation::new(Concern::Contract, format!("a session hung up on a script: {hangup:?}")));
         }
         let replies = wire::replies(&std::mem::take(&mut port.borrow_mut().to_client));
+        // Only the tags of statements on rows end in a count.
+        let is_on_rows =
+            |it: &&Reply| matches!(it, Reply::Complete(tag) if tag.ends_with(|last: char| last.is_ascii_digit()));
+        self.process(node).threads.statements += replies.iter().filter(is_on_rows).count() as u32;
+        if let Some(Reply::Ready(_)) = replies.last() {
+            self.sql().answered.insert(address.0);
+        }
         self.sql().scripted.entry(address.0).or_default().extend(replies);
         let effects = std::mem::take(&mut port.borrow_mut().effects);
         self.do_for_session(node, address, effects);

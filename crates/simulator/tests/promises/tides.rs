@@ -266,30 +266,6 @@ fn without_leaving_behind_a_site_below_a_lost_one_gives_up_its_fences() -> Scrip
     cluster.finish().map(drop)
 }
 
-#[test]
-fn writes_that_queue_for_one_row_do_not_have_others_shed() -> Script {
-    let mut mix = mix();
-    // Any backlog that counts is too long, once the leader has had to measure its pace.
-    (mix.tuning.limits.shed_from, mix.tuning.limits.waiting_work_max, mix.tuning.limits.serial_units_max) =
-        (50, Duration::ZERO, 200);
-    mix.batching = 1.0;
-    let mut cluster = start_with(mix)?;
-    let (notes, node) = (cluster.place("notes", "TOP"), leader(&cluster, TOP));
-    let Place::Fixed(fragment) = notes else { unreachable!("the table always exists") };
-    for key in 0..45 {
-        cluster.submit(node, vec![Op::put(notes, key)])?;
-    }
-    cluster.run_for(millis(100))?;
-    // Each keeps its place for a second.
-    for locker in 0..60 {
-        cluster.submit_queueing(node, Vec::new(), Some(Queueing::Join(LockerId(locker), vec![fragment.key(&[0])])))?;
-        cluster.run_for(millis(5))?;
-    }
-    let sent = offer(&mut cluster, 300, |_| vec![(TOP, vec![Op::put(notes, 1)])])?;
-    longest_wait(&mut cluster, sent)?;
-    cluster.finish().map(drop)
-}
-
 /// Sends what `load` gives for each step, 10 ms apart, and returns each transaction with when it was sent.
 fn offer(
     cluster: &mut Simulation,

@@ -32,6 +32,8 @@ pub(in crate::leader) struct Execution {
     /// The work done in this poll, in the units of [`tidemark_base::Access::spend`], and the number of runs.
     spent: u64,
     runs: u32,
+    /// The same work, in all polls so far.
+    pub spent_ever: u64,
     /// How much work this poll may do, and how many of the [`SHORT_POLL_PARTS`] that is.
     allowance: u64,
     parts: u64,
@@ -39,7 +41,15 @@ pub(in crate::leader) struct Execution {
 
 impl Execution {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0, allowance: 0, parts: 1 }
+        Self {
+            long: LongRuns::new(context.clone(), term),
+            context,
+            spent: 0,
+            runs: 0,
+            spent_ever: 0,
+            allowance: 0,
+            parts: 1,
+        }
     }
 
     /// `turn` is the time since the last poll, if that left work over.
@@ -82,6 +92,7 @@ impl Execution {
         }
         let ran = self.run_here(now, view, pending, transaction, limit)?;
         self.spent += ran.spent;
+        self.spent_ever += ran.spent;
         self.runs += 1;
         if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) || ran.needs_packing(&self.context.tuning) {
             self.long.adopt(id, transaction.sender, &ran);

@@ -1,7 +1,7 @@
 //! Decides when the line for one row is too long to join. Those who waited in it would get the row only after seconds, and would
 //! meanwhile take up connections that could do other work.
 //!
-//! As in [`super::admission`], the measure is time and a burst is let through. A modest crowd that keeps coming back is never refused,
+//! The measure is time and a burst is let through. A modest crowd that keeps coming back is never refused,
 //! unless the whole site is overloaded. Its line then moves far more slowly, and would outlast the overload by seconds.
 
 use std::time::Duration;

@@ -2,7 +2,6 @@
 //!
 //! No other room knows of this one.
 
-mod admission;
 mod changed_summaries;
 mod currency;
 pub(super) mod deduplicator;
@@ -19,6 +18,7 @@ mod lines;
 mod long;
 mod lost_deletions;
 mod needs;
+mod pace;
 pub(super) mod pacing;
 mod pass_limit;
 mod prefetch;

@@ -4,10 +4,12 @@
 //! another thread. Many such runs wait for the disk side by side, and the leader's thread keeps [what holds](crate::run::RunAhead)
 //! of each. At other times this would only be more work and more wake-ups, so it is not done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_base::Moment;
 
 use super::waiting::TransactionId;
 use crate::background::{Job, PrefetchJob};
@@ -19,16 +21,20 @@ const JOBS_MAX: usize = 32;
 const PROGRAMS_PER_JOB: usize = 4;
 /// While no read waits for the disk, larger jobs spare the leader's thread the cost of waking others.
 const PROGRAMS_PER_QUICK_JOB: usize = 16;
+/// If the other threads keep up, fewer than this many transactions wait for a job, and no job takes this long.
+const WAITING_USUAL: usize = 8;
+const JOB_TIME_USUAL: Duration = Duration::from_millis(40);
 
 pub(in crate::leader) struct Prefetch {
     term: Term,
     queue: BTreeMap<u64, Bytes>,
-    jobs: usize,
+    /// When as many jobs as are still out were begun.
+    jobs: VecDeque<Moment>,
 }
 
 impl Prefetch {
     pub fn new(term: Term) -> Self {
-        Self { term, queue: BTreeMap::new(), jobs: 0 }
+        Self { term, queue: BTreeMap::new(), jobs: VecDeque::new() }
     }
 
     /// How many are waiting for a thread.
@@ -36,8 +42,12 @@ impl Prefetch {
         self.queue.len()
     }
 
+    pub fn keeps_up(&self, now: Moment) -> bool {
+        self.len() < WAITING_USUAL && self.jobs.front().is_none_or(|&began| now.since(began) < JOB_TIME_USUAL)
+    }
+
     pub fn is_idle(&self) -> bool {
-        self.jobs == 0 && self.queue.is_empty()
+        self.jobs.is_empty() && self.queue.is_empty()
     }
 
     pub fn push(&mut self, id: TransactionId, program: Bytes) {
@@ -50,15 +60,20 @@ impl Prefetch {
     }
 
     pub fn note_finished(&mut self) {
-        self.jobs -= 1;
+        self.jobs.pop_front();
     }
 
-    pub fn start_jobs(&mut self, view: &Arc<View>, pending: &mut Pending) -> impl Iterator<Item = BackgroundJob> {
+    pub fn start_jobs(
+        &mut self,
+        now: Moment,
+        view: &Arc<View>,
+        pending: &mut Pending,
+    ) -> impl Iterator<Item = BackgroundJob> {
         let is_slow = !self.queue.is_empty() && view.store.is_waiting_for_disk();
         let count = if is_slow { PROGRAMS_PER_JOB } else { PROGRAMS_PER_QUICK_JOB };
         std::iter::from_fn(move || {
-            (self.jobs < JOBS_MAX && !self.queue.is_empty()).then(|| {
-                self.jobs += 1;
+            (self.jobs.len() < JOBS_MAX && !self.queue.is_empty()).then(|| {
+                self.jobs.push_back(now);
                 let programs = std::iter::from_fn(|| self.queue.pop_first()).take(count).collect();
                 let basis = pending.rewritten.begin_run(pending.next_index());
                 BackgroundJob {

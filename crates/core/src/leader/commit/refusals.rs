@@ -142,20 +142,6 @@ impl Outlook<'_> {
         transaction.peers.iter().all(|&peer| self.contacts.was_reachable_at(transaction.arrived, peer))
     }
 
-    /// Whether the transaction is no work for the near future: it is in a queue whose members run one by one, or it
-    /// waits for a site that is too slow to keep to the tides.
-    pub fn is_dormant(&self, transaction: &Transaction) -> bool {
-        match *transaction.state() {
-            State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_)) => true,
-            State::Waiting(Blocker::CatalogFence(..)) => true,
-            _ if transaction.window.is_some() => true,
-            State::Waiting(Blocker::Capacity | Blocker::Staging(_) | Blocker::Ballot | Blocker::Adoption) => true,
-            State::Waiting(Blocker::Mark(site) | Blocker::Lift(site, _)) => self.contacts.is_too_slow(site),
-            State::Waiting(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| self.contacts.is_too_slow(peer)),
-            _ => false,
-        }
-    }
-
     fn sites_unheard_since(&self, moment: Moment) -> Vec<SiteId> {
         self.contacts.active(self.now).filter(|&site| !self.contacts.was_reachable_at(moment, site)).collect()
     }

@@ -25,7 +25,6 @@ use tidemark_wire::event::Event;
 use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::schema::ChangeNumber;
 
-use super::admission::Admission;
 use super::currency::Currency;
 use super::early::lane::EarlyLane;
 use super::ended_locks::EndedLocks;
@@ -33,6 +32,7 @@ use super::environment::Environment;
 use super::execution::Execution;
 use super::late::lane::LateLane;
 use super::leases::Leases;
+use super::pace::Pace;
 use super::pacing::Stager;
 use super::prefetch::Prefetch;
 use super::row_queues::RowQueues;
@@ -49,12 +49,11 @@ use crate::leader::control::schema::demand::Demand;
 use crate::leader::time::chooser::sampler::Sampler;
 use crate::{DiskError, Outcome, Output, Queueing, Refusal, Request, RowRequest, Status, Term};
 
-/// Other threads have about this many transactions at any time, if they keep up.
-const RUNNING_AHEAD_USUAL: usize = 8;
-
 pub(in crate::leader) struct Scheduler {
     context: Arc<Context>,
-    admission: Admission,
+    pace: Pace,
+    /// How many it has refused as overload.
+    shed: u64,
     pub strain: Gauge,
     transactions: Transactions,
     prefetch: Prefetch,
@@ -77,7 +76,8 @@ pub(in crate::leader) struct Scheduler {
 impl Scheduler {
     pub fn new(context: Arc<Context>, term: Term, tide: Tick, schema: ChangeNumber) -> Self {
         Self {
-            admission: Admission::new(&context.tuning),
+            pace: Pace::default(),
+            shed: 0,
             strain: Gauge::new(&context),
             transactions: Transactions::default(),
             prefetch: Prefetch::new(term),
@@ -100,8 +100,7 @@ impl Scheduler {
     }
 
     pub fn describe(&self, now: Moment, status: &mut Status) {
-        (status.leading.transactions_waiting, status.leading.transactions_shed) =
-            (self.transactions.len(), self.admission.shed);
+        (status.leading.transactions_waiting, status.leading.transactions_shed) = (self.transactions.len(), self.shed);
         self.early.fences.describe(status);
         status.leading.fences_asked += self.late.fences.len();
         status.leading.lanes = self.tally.describe(now);
@@ -116,7 +115,11 @@ impl Scheduler {
     }
 
     pub fn delay_from_overload(&self, now: Moment) -> Duration {
-        self.admission.delay_from_overload(now)
+        if self.strain.has_lately_queued(now) { self.pace.longest_turn() } else { Duration::ZERO }
+    }
+
+    pub fn work_done(&self) -> u64 {
+        self.execution.spent_ever
     }
 
     /// Whether blocks are waiting for another block's next request.
@@ -130,7 +133,7 @@ impl Scheduler {
             && !self.windows.has_passes()
             && self.prefetch.is_idle()
             && self.execution.long.is_idle()
-            && !self.admission.was_cut_short()
+            && !self.pace.was_cut_short()
     }
 
     /// Whether other sites' news has woken a transaction, or may end a block's or an answer's wait.
@@ -187,7 +190,7 @@ impl Scheduler {
             && (env.view.store.is_waiting_for_disk()
                 || request.has_claims.is_none()
                     && is_worth_running_ahead
-                    && (env.is_thread_busy || self.admission.is_busy(open)))
+                    && (env.is_thread_busy || self.pace.is_busy(open, &self.context.tuning.limits)))
             || self.context.tuning.limits.always_prefetches;
         let (clock, is_under_way) = (env.pending.frontier.present().tick, request.is_under_way);
         let mut transaction = Transaction::new((env.now, clock), origin, forwarded, is_prefetched);
@@ -219,16 +222,12 @@ impl Scheduler {
         program.into_iter().for_each(|program| self.prefetch.push(id, program));
     }
 
+    /// The nodes' doors keep the excess from coming this far.
     fn admits(&mut self, now: Moment, request: &Request) -> bool {
-        let (open, queued) = (self.transactions.len(), self.ready_count());
-        if !self.row_queues.admits(now, request, self.strain.has_lately_queued(now)) {
-            self.admission.shed += 1;
-            return false;
-        }
-        match request.is_under_way || request.queueing.is_some() {
-            true => self.admission.admits_block(now, open),
-            false => self.admission.admits(now, open, queued),
-        }
+        let is_admitted = self.row_queues.admits(now, request, self.strain.has_lately_queued(now))
+            && self.transactions.len() < self.context.tuning.limits.requests_max;
+        self.shed += u64::from(!is_admitted);
+        is_admitted
     }
 
     /// If a node has given rows to a block without asking, others must queue behind it, and writers give way for a moment.
@@ -240,9 +239,9 @@ impl Scheduler {
     }
 
     pub fn begin_poll(&mut self, env: &mut Environment) {
-        let turn = self.admission.note_poll(env.now);
+        let turn = self.pace.note_poll(env.now);
         self.strain.note_poll(env.now);
-        env.outputs.extend(self.prefetch.start_jobs(env.view, env.pending).map(Output::RunInBackground));
+        env.outputs.extend(self.prefetch.start_jobs(env.now, env.view, env.pending).map(Output::RunInBackground));
         self.execution.begin_poll(env.pending, turn);
         if self.execution.long.has_site() {
             self.leases.allow_for_long_run(env.now);
@@ -292,14 +291,14 @@ impl Scheduler {
         if !self.transactions.waiting.has_woken() {
             self.late.fences.release_unclaimed(env.pending, &mut self.transactions.waiting);
         }
-        if !self.has_work() && self.prefetch.len() < RUNNING_AHEAD_USUAL {
+        if !self.has_work() && self.prefetch.keeps_up(env.now) {
             self.strain.note_drained(env.now);
             if env.pending.cadence.is_in_cycles() {
                 self.strain.note_rest();
             }
         }
         if let Some(runs) = self.execution.exhausted_after().filter(|_| self.has_work()) {
-            self.admission.note_cut_short(env.now, runs);
+            self.pace.note_cut_short(env.now, runs);
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! Tells when the site has more work than it can do promptly, and which. Answers then say so, and the nodes hold such transactions
-//! back before they begin (`front/src/door.rs`). That only delays and refuses, and bears on no rule.
+//! back before they begin (`session/src/door.rs`). That only delays and refuses, and bears on no rule.
 //!
 //! | the trouble | its sign | what is held back |
 //! | --- | --- | --- |
-//! | Work queues at this leader. | It has not got through all that it could run for a while. | Everything |
-//! | Wide writes crowd out others, here or at a holder. | The same sign, at either. | Their kinds |
+//! | This leader has no time to spare. | It has not once got through all that it could run for a while. | The kinds that bring it the most work |
+//! | Wide writes crowd out others at a holder. | The same sign there, while they are a fifth of its work. | The kinds that write the most such rows |
 //! | Batches make tides or turns long, and so the next batches larger. | A crowd waits far longer than the links explain. | Their kinds |
 //!
 //! Each sign takes many transactions or rows. Holding back a few would not help, whatever has made them slow.
@@ -13,20 +13,29 @@ use std::time::Duration;
 
 use tidemark_base::Moment;
 use tidemark_wire::client::Strain;
+use tidemark_wire::stream::Item;
 
 use super::environment::Environment;
 use super::transaction::Transaction;
 use crate::context::Context;
 
-/// Work is queueing if the leader has had some for this long, and this many transactions have come meanwhile.
-const SPELL_MAX: Duration = Duration::from_millis(20);
+/// The leader is saturated if it has had work for this long with no break, and this many transactions have come meanwhile. A shorter spell
+/// may be the clump that follows a stall, and a limit that ended those would leave it idle for much of the time.
+const SPELL_MAX: Duration = Duration::from_millis(100);
 const ARRIVALS_MIN: u32 = 32;
-/// Writers are told once it has been queueing for this much longer than it has not.
-const LASTING: Duration = Duration::from_millis(150);
+/// Those that have waited for other sites run in batches, so each meets a queue however light the load is.
+const BATCH_MAX: Duration = Duration::from_millis(300);
+/// Writers are told for this long afterwards, since the site's own doors soon end each spell...
+const TOLD_FOR: Duration = Duration::from_millis(400);
+/// ...unless its own transactions are this many times the work of their wide writes.
+const OWN_WORK_TIMES: u64 = 4;
+/// Beside the units that its run has spent, what a transaction costs, and each row that it writes.
+const TRANSACTION_UNITS: u64 = 300;
+const ROW_UNITS: u64 = 60;
 const LATELY: Duration = Duration::from_secs(1);
 /// A write of this many rows is wide. Holders are spared only while a leader writes so many such rows in about a second.
-const WIDE_ROWS: usize = 64;
-const FLOOD_ROWS: usize = 4000;
+const WIDE_ROWS: u64 = 64;
+const FLOOD_ROWS: u64 = 2000;
 /// With fewer open transactions, no wait is the fault of their number.
 const CROWD: usize = 96;
 /// Longer rounds get more done, so a wait may take up this much of the time after which it would be refused anyway.
@@ -40,29 +49,46 @@ pub(in crate::leader) struct Gauge {
     arrivals: u32,
     /// Whether the leader has been letting work gather for its next [cycle](crate::node::resting) since then. That is no queue.
     is_resting: bool,
-    /// The length of the last such spells, less the time between them, and when the last ended.
-    queueing: (Duration, Moment),
-    /// Halved twice a second.
-    wide_rows: (usize, Moment),
+    /// When the last spell ended that was too long.
+    saturated_at: Option<Moment>,
+    wide_rows: RecentSum,
+    /// In units: of its own transactions, and of other sites' wide writes.
+    own_work: RecentSum,
+    copied_work: RecentSum,
+    run_units_max: u64,
     /// How long a transaction may wait for other sites over sound links.
     wait: Duration,
     /// What the slowest link adds to that, and when to look again.
     link_excess: (Duration, Moment),
 }
 
+/// Halved twice a second.
+#[derive(Default)]
+struct RecentSum(u64, Moment);
+
+impl RecentSum {
+    fn add(&mut self, now: Moment, count: u64) -> u64 {
+        let halvings = now.since(self.1).as_micros() as u64 / 500_000;
+        if halvings > 0 {
+            *self = Self(self.0 >> halvings.min(63), now);
+        }
+        self.0 += count;
+        self.0
+    }
+}
+
 impl Gauge {
     pub fn new(context: &Context) -> Self {
-        Self::with_wait(context.tuning.timeouts.wait_max.mul_f32(WAIT_SHARE))
-    }
-
-    fn with_wait(wait: Duration) -> Self {
         Self {
             drained_at: Moment(0),
             arrivals: 0,
             is_resting: false,
-            queueing: (Duration::ZERO, Moment(0)),
-            wide_rows: (0, Moment(0)),
-            wait,
+            saturated_at: None,
+            wide_rows: RecentSum::default(),
+            own_work: RecentSum::default(),
+            copied_work: RecentSum::default(),
+            run_units_max: context.tuning.limits.serial_units_max,
+            wait: context.tuning.timeouts.wait_max.mul_f32(WAIT_SHARE),
             link_excess: (Duration::ZERO, Moment(0)),
         }
     }
@@ -77,8 +103,8 @@ impl Gauge {
 
     /// Next to nothing is left that could run.
     pub fn note_drained(&mut self, now: Moment) {
-        if self.is_queueing(now) {
-            self.queueing = (self.queueing_lately(self.drained_at) + now.since(self.drained_at), now);
+        if self.spell(now) >= SPELL_MAX {
+            self.saturated_at = Some(now);
         }
         (self.drained_at, self.arrivals) = (now, 0);
     }
@@ -94,43 +120,57 @@ impl Gauge {
         }
     }
 
-    /// Whether work has been queueing for most of the last while.
-    pub fn has_been_queueing(&self, now: Moment) -> bool {
-        match self.is_queueing(now) {
-            true => self.queueing_lately(self.drained_at) + now.since(self.drained_at) >= LASTING,
-            false => self.queueing_lately(now) >= LASTING,
-        }
+    pub fn note_copies(&mut self, now: Moment, items: &[Item]) {
+        let rows = items.iter().map(|item| match item {
+            Item::Update(update) if update.manifest.is_some() => FLOOD_ROWS,
+            Item::Update(update) => update.writes.len() as u64,
+            _ => 0,
+        });
+        self.copied_work.add(now, ROW_UNITS * rows.filter(|&rows| rows >= WIDE_ROWS).sum::<u64>());
+    }
+
+    /// Whether its writers should hold their wide writes back.
+    pub fn is_crowded_by_copies(&mut self, now: Moment) -> bool {
+        self.was_saturated_within(TOLD_FOR, now)
+            && self.copied_work.add(now, 0) * OWN_WORK_TIMES > self.own_work.add(now, 0)
     }
 
     pub fn has_lately_queued(&self, now: Moment) -> bool {
-        self.is_queueing(now) || !self.queueing.0.is_zero() && now.since(self.queueing.1) < LATELY
+        self.was_saturated_within(LATELY, now)
     }
 
-    fn queueing_lately(&self, now: Moment) -> Duration {
-        self.queueing.0.min(2 * LASTING).saturating_sub(now.since(self.queueing.1))
+    fn was_saturated_within(&self, span: Duration, now: Moment) -> bool {
+        self.spell(now) >= SPELL_MAX || self.saturated_at.is_some_and(|at| now.since(at) < span)
     }
 
-    fn is_queueing(&self, now: Moment) -> bool {
-        !self.is_resting && self.arrivals >= ARRIVALS_MIN && now.since(self.drained_at) >= SPELL_MAX
+    /// How long work has been queueing.
+    fn spell(&self, now: Moment) -> Duration {
+        if self.is_resting || self.arrivals < ARRIVALS_MIN { Duration::ZERO } else { now.since(self.drained_at) }
     }
 
-    /// For the answer of one of `open` transactions, which has written so many `rows`.
-    pub fn read(&mut self, env: &Environment, it: &Transaction, rows: usize, open: usize) -> Option<Strain> {
-        let (of_site, is_wide) = (self.is_queueing(env.now), rows >= WIDE_ROWS);
-        let is_flood = self.count_wide(env.now, if is_wide { rows } else { 0 }) >= FLOOD_ROWS;
+    /// For the answer of one of `open` transactions, which has written so many `rows` and `spent` so many units.
+    pub fn read(
+        &mut self,
+        env: &Environment,
+        it: &Transaction,
+        (rows, spent): (usize, u64),
+        open: usize,
+    ) -> Option<Strain> {
+        let of_site = self.spell(env.now) >= if it.waited_for.is_empty() { SPELL_MAX } else { BATCH_MAX };
+        let rows = (rows as u64).min(FLOOD_ROWS);
+        // A longer run is another thread's work.
+        let (is_wide, work) = (rows >= WIDE_ROWS, TRANSACTION_UNITS + spent.min(self.run_units_max) + ROW_UNITS * rows);
+        self.own_work.add(env.now, work);
+        let is_flood = self.wide_rows.add(env.now, if is_wide { rows } else { 0 }) >= FLOOD_ROWS;
         let of_wide = is_flood && env.contacts.has_strained_holder(env.now);
         let of_kind = open >= CROWD && self.has_waited_too_long(env, it);
-        Some(Strain { of_site, of_kind, of_wide, is_wide }).filter(|strain| *strain != Strain::default())
-    }
-
-    fn count_wide(&mut self, now: Moment, rows: usize) -> usize {
-        let (count, halved_at) = &mut self.wide_rows;
-        let halvings = now.since(*halved_at).as_millis() / 500;
-        if halvings > 0 {
-            (*count, *halved_at) = (*count >> halvings.min(31), now);
-        }
-        *count += rows.min(FLOOD_ROWS);
-        *count
+        (of_site || of_wide || of_kind).then(|| Strain {
+            of_site,
+            of_kind,
+            of_wide,
+            is_wide,
+            work: work.try_into().ok(),
+        })
     }
 
     /// A wait in a row's line or for a window does not count. Those have limits of their own, and a hot row or a late partner must not
@@ -142,37 +182,5 @@ impl Gauge {
             self.link_excess = (env.contacts.worst_link_delay(env.now), env.now + Duration::from_millis(100));
         }
         overdue >= 3 * self.link_excess.0.saturating_sub(BUSY_LEADERS_DELAY)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether its writers have been told at any time, if `arrivals` keep it busy for `busy` ms in each 200.
-    fn tells_writers(arrivals: u32, busy: u64) -> bool {
-        let mut gauge = Gauge::with_wait(Duration::MAX);
-        (0..20).map(|round| Moment(round * 200_000)).any(|start| {
-            gauge.note_drained(start);
-            (0..arrivals).for_each(|_| gauge.note_arrival(start));
-            let end = start + Duration::from_millis(busy);
-            assert_eq!(gauge.is_queueing(end), arrivals >= ARRIVALS_MIN && busy >= 20);
-            gauge.note_drained(end);
-            gauge.has_been_queueing(end)
-        })
-    }
-
-    #[test]
-    fn a_clump_after_a_stall_is_a_queue_only_if_it_takes_long() {
-        let (mut gauge, woke_at) = (Gauge::with_wait(Duration::MAX), Moment(100_000));
-        gauge.note_drained(Moment(0));
-        (0..200).for_each(|_| gauge.note_arrival(woke_at));
-        assert!(!gauge.is_queueing(woke_at + SPELL_MAX / 2) && gauge.is_queueing(woke_at + SPELL_MAX));
-    }
-
-    #[test]
-    fn neither_the_batches_of_tides_nor_a_few_slow_transactions_hold_back_other_sites() {
-        assert!(tells_writers(500, 130));
-        assert!(!tells_writers(500, 90) && !tells_writers(500, 10) && !tells_writers(10, 190));
     }
 }

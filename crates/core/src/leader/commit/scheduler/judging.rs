@@ -183,7 +183,7 @@ impl Scheduler {
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
         let mut writes = ran.writes.into_writes();
         let rows = if manifest.is_some() { usize::MAX } else { writes.len() };
-        let strain = self.strain.read(env, it, rows, self.transactions.len());
+        let strain = self.strain.read(env, it, (rows, ran.spent), self.transactions.len());
         let users_from = writes.partition_point(|it| Fragment::of(&it.key).table.layout < LayoutId::PRIVATE);
         env.pending.cadence.is_prompt |= it.has_claims;
         writes.splice(users_from..users_from, ran.receipts);

@@ -69,8 +69,6 @@ impl Scheduler {
             let taken = self.transactions.take(id).expect("a long run is forgotten with its transaction");
             self.carry_out(env, taken, Decision::End(Outcome::Refused(Refusal::TimedOut)));
         }
-        let (outlook, open) = (env.outlook(), &self.transactions);
-        self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
         // No tide will turn to postpone them, and they would stop their holders' writers.
         if env.clocks.early.upstream.stopped_by(env.now).is_some() {
             self.early.fences.lift_all_standing(env.pending, &mut self.transactions.waiting);

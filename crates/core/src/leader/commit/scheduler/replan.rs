@@ -34,7 +34,7 @@ impl Scheduler {
         self.schema_queue.timeout_at = old.schema_queue.timeout_at;
         // The ids go on, so that the results of background jobs are not taken for those of the new transactions.
         (self.transactions, self.prefetch) = (old.transactions, old.prefetch);
-        (self.admission, self.tally) = (old.admission, old.tally);
+        (self.pace, self.shed, self.tally) = (old.pace, old.shed, old.tally);
         for mut transaction in open {
             transaction.start_again();
             self.row_queues.add_rows(&mut transaction, &[]);
