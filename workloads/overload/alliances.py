@@ -1,35 +1,41 @@
-"""Bookings at several ports really conflict: three ports sell each voyage, and each sale reads the exact counts of all three."""
+"""Bookings at several ports really conflict: three ports sell each voyage, and each sale reads the exact counts of all three.
+
+It also reads those of a connecting voyage. Cancellations write the same rows.
+"""
 
 import random
 from collections import Counter
 from collections.abc import Iterator
 
-from common import Query, Zipf, check_numbers, quote
+from common import CANCEL, Query, Zipf, check_numbers, draw_kind, quote, returns
 from driver import Call, Record
 
 VOYAGES = 2000
 POPULARITY = Zipf(VOYAGES, 1.0)
 
-SCHEMA = """
-CREATE TABLE sales (port text, voyage integer, sold integer NOT NULL, PRIMARY KEY (port, voyage));
-CREATE TABLE tickets (port text, voyage integer, number integer, customer bigint NOT NULL, PRIMARY KEY (port, voyage, number));
+SCHEMA = (
+    """
+CREATE TABLE sales (port text, voyage integer, sold integer NOT NULL, returned integer NOT NULL, PRIMARY KEY (port, voyage));
+CREATE TABLE tickets (port text, voyage integer, number integer, aboard_onward bigint NOT NULL, PRIMARY KEY (port, voyage, number));
 
 CREATE FUNCTION quote(v integer, allies text[]) RETURNS bigint AS $$
 BEGIN
-    RETURN (SELECT sum(sold) FROM sales WHERE port = ANY (allies) AND voyage = v);
+    RETURN (SELECT sum(sold - returned) FROM sales WHERE port = ANY (allies) AND voyage = v);
 END $$ LANGUAGE plpgsql;
 
 -- The ticket's number is the booking's place on the ship, over all the allies' sales.
-CREATE FUNCTION book(here text, v integer, allies text[], who bigint) RETURNS integer AS $$
+CREATE FUNCTION book(here text, v integer, allies text[], onward integer, its_allies text[]) RETURNS integer AS $$
 DECLARE
     n integer;
 BEGIN
     SELECT sum(sold) + 1 INTO n FROM sales WHERE port = ANY (allies) AND voyage = v;
     UPDATE sales SET sold = sold + 1 WHERE port = here AND voyage = v;
-    INSERT INTO tickets VALUES (here, v, n, who);
+    INSERT INTO tickets VALUES (here, v, n, quote(onward, its_allies));
     RETURN n;
 END $$ LANGUAGE plpgsql;
 """
+    + CANCEL
+)
 
 
 class Workload:
@@ -40,15 +46,20 @@ class Workload:
         self.allies = [random.Random(voyage).sample(ports, 3) for voyage in range(VOYAGES)]
 
     def load(self, port: str) -> list[str]:
-        return [f"INSERT INTO sales SELECT '{port}', v, 0 FROM generate_series(0, {VOYAGES - 1}) AS v"]
+        return [f"INSERT INTO sales SELECT '{port}', v, 0, 0 FROM generate_series(0, {VOYAGES - 1}) AS v"]
 
     def draw(self, rng: random.Random, port: str) -> Call:
         while port not in self.allies[voyage := POPULARITY.draw(rng)]:
             pass
-        allies = "'{" + ",".join(self.allies[voyage]) + "}'"
-        if rng.random() < 0.5:
-            return quote(rng, f"SELECT quote({voyage}, {allies})")
-        return Call("book", voyage, f"SELECT book('{port}', {voyage}, {allies}, {rng.getrandbits(40)})")
+        kind, onward = draw_kind(rng), POPULARITY.draw(rng)
+        if kind == "quote":
+            return quote(rng, f"SELECT quote({self.with_allies(voyage)})")
+        if kind == "cancel":
+            return Call(kind, (port, voyage), f"SELECT cancel('{port}', {voyage})")
+        return Call(kind, voyage, f"SELECT book('{port}', {self.with_allies(voyage)}, {self.with_allies(onward)})")
+
+    def with_allies(self, voyage: int) -> str:
+        return f"{voyage}, '{{{','.join(self.allies[voyage])}}}'"
 
     def check(self, records: list[Record], query: Query) -> Iterator[str]:
         sold: Counter[int] = Counter()
@@ -58,3 +69,4 @@ class Workload:
                 yield f"the tickets of {port} do not match its sales"
             sold.update(own)
         yield from check_numbers(records, "book", sold)
+        yield from check_numbers(records, "cancel", returns(self.ports, query))

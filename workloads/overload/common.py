@@ -1,4 +1,4 @@
-"""What the three workloads share."""
+"""What the workloads share."""
 
 import bisect
 import itertools
@@ -11,6 +11,16 @@ from driver import LOST, UNFINISHED, Call, Record
 
 Query = Callable[[str, str], list[tuple[Any, ...]]]  # (port, SQL) -> rows
 IN_DOUBT = {"40003", UNFINISHED, LOST}
+MIX = {"quote": 45, "book": 35, "cancel": 20}
+CANCEL = """
+CREATE FUNCTION cancel(here text, v integer) RETURNS integer AS $$
+DECLARE
+    n integer;
+BEGIN
+    UPDATE sales SET returned = returned + 1 WHERE port = here AND voyage = v RETURNING returned INTO n;
+    RETURN n;
+END $$ LANGUAGE plpgsql;
+"""
 
 
 class Zipf:
@@ -23,9 +33,19 @@ class Zipf:
         return bisect.bisect_left(self.bounds, rng.random() * self.bounds[-1])
 
 
+def draw_kind(rng: random.Random) -> str:
+    return rng.choices(list(MIX), list(MIX.values()))[0]
+
+
 def quote(rng: random.Random, sql: str) -> Call:
     """Some quotes also ask how old their copies were."""
     return Call("age", None, f"{sql}; SHOW tidemark.lag_ms") if rng.random() < 0.1 else Call("quote", None, sql)
+
+
+def returns(ports: list[str], query: Query) -> dict[tuple[str, int], int]:
+    """How many cancellations each port has had for each voyage."""
+    sql = "SELECT port, voyage, returned FROM sales WHERE port = '{}'"
+    return {(port, voyage): count for it in ports for port, voyage, count in query(it, sql.format(it))}
 
 
 def check_numbers(records: list[Record], kind: str, final: dict[Any, int]) -> Iterator[str]:

@@ -1,6 +1,7 @@
 """An open-loop driver that is cheap enough to fill a machine: one event loop for some ports, and one statement a transaction."""
 
 import gc
+import multiprocessing
 import os
 import random
 import select
@@ -8,6 +9,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
 import psycopg2
@@ -118,3 +120,22 @@ def drive(loads: list[Load], seconds: float, seed: int, all_ready: Callable[[], 
                 dispatch(port)
     left = [arrival for _, arrival in running.values()] + [arrival for queue in backlog.values() for arrival in queue]
     return records + [Record(port, call.kind, call.key, due, float("inf"), UNFINISHED, None) for due, port, call in left]
+
+
+def drive_apart(loads: list[Load], seconds: float, seed: int) -> list[Record]:
+    """A process drives each load."""
+    processes = multiprocessing.get_context("fork")
+    ready, pipes = processes.Barrier(len(loads)), []
+
+    def drive_one(load: Load, results: Connection) -> None:
+        try:
+            results.send(drive([load], seconds, seed, ready.wait))
+        finally:
+            ready.abort()
+
+    for load in loads:
+        receiver, sender = processes.Pipe(duplex=False)
+        processes.Process(target=drive_one, args=(load, sender), daemon=True).start()
+        sender.close()
+        pipes.append(receiver)
+    return [record for pipe in pipes for record in pipe.recv()]

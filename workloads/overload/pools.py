@@ -1,10 +1,13 @@
-"""Bookings write hot rows of groups: each takes a container from a pool that four ports share."""
+"""Bookings write hot rows of groups: each takes a container and a chassis from pools that four ports share.
+
+A cancellation puts a container back.
+"""
 
 import random
 from collections import Counter
 from collections.abc import Iterator
 
-from common import Query, Zipf, check_numbers, quote
+from common import Query, Zipf, check_numbers, draw_kind, quote
 from driver import Call, Record
 
 KINDS = 40
@@ -12,20 +15,30 @@ POPULARITY = Zipf(KINDS, 1.5)
 MEMBERS = 4
 
 SCHEMA = """
-CREATE TABLE pools (grp text, kind integer, taken integer NOT NULL, PRIMARY KEY (grp, kind));
+CREATE TABLE pools (grp text, kind integer, taken integer NOT NULL, returned integer NOT NULL, PRIMARY KEY (grp, kind));
+CREATE TABLE chassis (grp text PRIMARY KEY, taken integer NOT NULL);
 CREATE TABLE boxes (port text, grp text, kind integer, number integer, customer bigint NOT NULL, PRIMARY KEY (port, grp, kind, number));
 
 CREATE FUNCTION quote(g text, k integer) RETURNS integer AS $$
 BEGIN
-    RETURN (SELECT taken FROM pools WHERE grp = g AND kind = k);
+    RETURN (SELECT taken - returned FROM pools WHERE grp = g AND kind = k);
 END $$ LANGUAGE plpgsql;
 
-CREATE FUNCTION book(here text, g text, k integer, who bigint) RETURNS integer AS $$
+CREATE FUNCTION book(here text, g text, k integer, hauler text, who bigint) RETURNS integer AS $$
 DECLARE
     n integer;
 BEGIN
     UPDATE pools SET taken = taken + 1 WHERE grp = g AND kind = k RETURNING taken INTO n;
+    UPDATE chassis SET taken = taken + 1 WHERE grp = hauler;
     INSERT INTO boxes VALUES (here, g, k, n, who);
+    RETURN n;
+END $$ LANGUAGE plpgsql;
+
+CREATE FUNCTION cancel(g text, k integer) RETURNS integer AS $$
+DECLARE
+    n integer;
+BEGIN
+    UPDATE pools SET returned = returned + 1 WHERE grp = g AND kind = k RETURNING returned INTO n;
     RETURN n;
 END $$ LANGUAGE plpgsql;
 """
@@ -42,13 +55,17 @@ class Workload:
 
     def load(self, port: str) -> list[str]:
         own = [group for group, members in self.groups.items() if members[0] == port]
-        return [f"INSERT INTO pools SELECT '{group}', k, 0 FROM generate_series(0, {KINDS - 1}) AS k" for group in own]
+        pools = [f"INSERT INTO pools SELECT '{group}', k, 0, 0 FROM generate_series(0, {KINDS - 1}) AS k" for group in own]
+        return pools + [f"INSERT INTO chassis VALUES ('{group}', 0)" for group in own]
 
     def draw(self, rng: random.Random, port: str) -> Call:
         group, kind = rng.choice(self.groups_of[port]), POPULARITY.draw(rng)
-        if rng.random() < 0.5:
+        action, hauler = draw_kind(rng), rng.choice(self.groups_of[port])
+        if action == "quote":
             return quote(rng, f"SELECT quote('{group}', {kind})")
-        return Call("book", (group, kind), f"SELECT book('{port}', '{group}', {kind}, {rng.getrandbits(40)})")
+        if action == "cancel":
+            return Call(action, (group, kind), f"SELECT cancel('{group}', {kind})")
+        return Call(action, (group, kind), f"SELECT book('{port}', '{group}', {kind}, '{hauler}', {rng.getrandbits(40)})")
 
     def check(self, records: list[Record], query: Query) -> Iterator[str]:
         boxes: Counter[tuple[str, int]] = Counter()
@@ -61,3 +78,11 @@ class Workload:
                     if taken != boxes[group, kind]:
                         yield f"{member} has {taken} of {group}'s kind {kind} as taken, but {boxes[group, kind]} are"
         yield from check_numbers(records, "book", boxes)
+        returned, hauled = {}, 0
+        for group, (member, *_) in self.groups.items():
+            rows = query(member, f"SELECT kind, returned FROM pools WHERE grp = '{group}'")
+            returned.update({(group, kind): count for kind, count in rows})
+            hauled += query(member, f"SELECT taken FROM chassis WHERE grp = '{group}'")[0][0]
+        yield from check_numbers(records, "cancel", returned)
+        if hauled != boxes.total():
+            yield f"{hauled} chassis are taken, for {boxes.total()} containers"

@@ -5,7 +5,6 @@ import functools
 import importlib
 import json
 import math
-import multiprocessing
 import os
 import resource
 import subprocess
@@ -15,7 +14,6 @@ import tomllib
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
-from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
@@ -61,8 +59,8 @@ def cluster_file(ports: list[str], workload: Any) -> str:
 
 
 @contextmanager
-def running_cluster(arguments: argparse.Namespace, cluster: str, schema: str) -> Iterator[dict[str, str]]:
-    """Yields each port's DSN."""
+def running_cluster(arguments: argparse.Namespace, cluster: str, schema: str) -> Iterator[dict[str, Any]]:
+    """Yields each port's endpoints."""
     with tempfile.TemporaryDirectory(prefix="tidemark-overload-") as temporary:
         data, cluster_path, schema_path = (Path(temporary, name) for name in ("cluster", "cluster.toml", "schema.sql"))
         cluster_path.write_text(cluster)
@@ -73,7 +71,7 @@ def running_cluster(arguments: argparse.Namespace, cluster: str, schema: str) ->
             started = subprocess.run([*up, "--detach", "--stop-with", str(os.getpid())], capture_output=True, text=True)
             if started.returncode != 0:
                 sys.exit(f"The cluster did not start:\n{started.stdout}{started.stderr}")
-            yield {name: site["dsn"] for name, site in json.loads((data / "endpoints.json").read_text())["sites"].items()}
+            yield json.loads((data / "endpoints.json").read_text())["sites"]
         finally:
             subprocess.run([arguments.tidemark, "down", "--dir", data], capture_output=True)
 
@@ -89,30 +87,18 @@ def query(dsns: dict[str, str], port: str, sql: str) -> list[tuple[Any, ...]]:
 
 
 def offer(arguments: argparse.Namespace, dsns: dict[str, str], workload: Any) -> list[Record]:
-    """A process drives each port."""
     factor, surge_from, surge_for = arguments.surge
-    total, processes = sum(DENSE["load"][port] for port in dsns), multiprocessing.get_context("fork")
-    ready = processes.Barrier(len(dsns))
+    total = sum(DENSE["load"][port] for port in dsns)
 
-    def drive(port: str, results: Connection) -> None:
+    def load_of(port: str) -> Load:
         share = DENSE["load"][port] / total
 
         def rate(time: float) -> float:
             return share * arguments.rate * (factor if 0 <= time - arguments.warmup - surge_from < surge_for else 1)
 
-        load = Load(port, dsns[port], math.ceil(share * (arguments.terminals or arguments.rate)), rate, workload.draw)
-        try:
-            results.send(driver.drive([load], arguments.warmup + arguments.seconds, arguments.seed, ready.wait))
-        finally:
-            ready.abort()
+        return Load(port, dsns[port], math.ceil(share * (arguments.terminals or arguments.rate)), rate, workload.draw)
 
-    pipes = []
-    for port in dsns:
-        receiver, sender = processes.Pipe(duplex=False)
-        processes.Process(target=drive, args=(port, sender), daemon=True).start()
-        sender.close()
-        pipes.append(receiver)
-    return [record for pipe in pipes for record in pipe.recv()]
+    return driver.drive_apart([load_of(port) for port in dsns], arguments.warmup + arguments.seconds, arguments.seed)
 
 
 def quantiles(values: list[float]) -> str:
@@ -139,7 +125,8 @@ def main() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     module, ports = importlib.import_module(arguments.name), list(DENSE["sites"])[: arguments.ports]
     workload = module.Workload(ports)
-    with running_cluster(arguments, cluster_file(ports, workload), module.SCHEMA) as dsns:
+    with running_cluster(arguments, cluster_file(ports, workload), module.SCHEMA) as sites:
+        dsns = {port: sites[port]["dsn"] for port in ports}
         for port in ports:
             for statement in workload.load(port):
                 query(dsns, port, statement)

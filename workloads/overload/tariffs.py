@@ -1,20 +1,20 @@
-"""Wide writes flow through interior ports: the first two ports revise whole sheets of tariffs, which all later ports copy and book by."""
+"""Wide writes flow through interior ports: three ports revise whole sheets of tariffs, which all others copy and book by."""
 
 import random
 from collections import Counter
 from collections.abc import Iterator
 
-from common import Query, Zipf, check_numbers, quote
+from common import CANCEL, Query, Zipf, check_numbers, draw_kind, quote, returns
 from driver import Call, Record
 
 SHEETS, LINES = 200, 200
 VOYAGES = 2000
 POPULARITY = Zipf(VOYAGES, 1.0)
-REVISING = 0.05  # Of the traffic at the first two ports.
+REVISING = 0.01  # Of the traffic at the issuers.
 
 SCHEMA = f"""
 CREATE TABLE tariffs (port text, sheet integer, line integer, revision integer NOT NULL, terms text NOT NULL, PRIMARY KEY (port, sheet, line));
-CREATE TABLE sales (port text, voyage integer, sold integer NOT NULL, PRIMARY KEY (port, voyage));
+CREATE TABLE sales (port text, voyage integer, sold integer NOT NULL, returned integer NOT NULL, PRIMARY KEY (port, voyage));
 CREATE TABLE tickets (port text, voyage integer, number integer, is_torn boolean NOT NULL, PRIMARY KEY (port, voyage, number));
 
 CREATE FUNCTION quote(issuer text, s integer, l integer) RETURNS text AS $$
@@ -39,27 +39,29 @@ BEGIN
     INSERT INTO tickets VALUES (here, v, n, torn);
     RETURN n;
 END $$ LANGUAGE plpgsql;
-"""
+{CANCEL}"""
 
 
 class Workload:
     def __init__(self, ports: list[str]) -> None:
-        self.ports, self.issuers = ports, ports[:2]
+        self.ports, self.issuers = ports, [ports[0], ports[1], ports[len(ports) // 2 + 1]]
         self.groups: dict[str, list[str]] = {}
-        self.copies = {"tariffs": {issuer: ports[place + 1 :] for place, issuer in enumerate(self.issuers)}}
+        self.copies = {"tariffs": {issuer: [port for port in ports if port != issuer] for issuer in self.issuers}}
 
     def load(self, port: str) -> list[str]:
-        sales = f"INSERT INTO sales SELECT '{port}', v, 0 FROM generate_series(0, {VOYAGES - 1}) AS v"
+        sales = f"INSERT INTO sales SELECT '{port}', v, 0, 0 FROM generate_series(0, {VOYAGES - 1}) AS v"
         tariffs = f"INSERT INTO tariffs SELECT '{port}', n / {LINES}, n % {LINES}, 0, '' FROM generate_series(0, {SHEETS * LINES - 1}) AS n"
         return [sales, tariffs] if port in self.issuers else [sales]
 
     def draw(self, rng: random.Random, port: str) -> Call:
-        sheet, issuer = rng.randrange(SHEETS), rng.choice(self.issuers[: self.ports.index(port) + 1])
+        sheet, issuer = rng.randrange(SHEETS), rng.choice(self.issuers)
         if port in self.issuers and rng.random() < REVISING:
             return Call("revise", (port, sheet), f"SELECT revise('{port}', {sheet}, '{rng.getrandbits(320):x}')")
-        if rng.random() < 0.5:
+        kind, voyage = draw_kind(rng), POPULARITY.draw(rng)
+        if kind == "quote":
             return quote(rng, f"SELECT quote('{issuer}', {sheet}, {rng.randrange(LINES)})")
-        voyage = POPULARITY.draw(rng)
+        if kind == "cancel":
+            return Call(kind, (port, voyage), f"SELECT cancel('{port}', {voyage})")
         return Call("book", (port, voyage), f"SELECT book('{port}', {voyage}, '{issuer}', {sheet})")
 
     def check(self, records: list[Record], query: Query) -> Iterator[str]:
@@ -70,6 +72,7 @@ class Workload:
             if query(port, f"SELECT number FROM tickets WHERE port = '{port}' AND is_torn LIMIT 1"):
                 yield f"a booking at {port} saw half of a revision"
         yield from check_numbers(records, "book", sold)
+        yield from check_numbers(records, "cancel", returns(self.ports, query))
         revisions = {}
         for issuer, holders in self.copies["tariffs"].items():
             sheets = f"SELECT sheet, min(revision), max(revision), max(terms) FROM tariffs WHERE port = '{issuer}' GROUP BY sheet ORDER BY sheet"
