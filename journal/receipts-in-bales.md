@@ -39,3 +39,59 @@ So storing them cost five times as much as carrying them, and the protocol could
 - A site that comes to look receipts up has each member's store unbale them, on a thread of its own. A change waits for that at Fill. A standby never bales its port's.
 - **That forecast bears only on speed.** A look-up reads the bales and then the row, and a receipt moves only from a bale to its row. With over 64 KiB of bales it gives `55T02`.
 - A backup without a port lists the ids straight from the bales. Their order is that node's own, so the tool begins the list again if it moves to another node.
+- Nothing is written among old bales, so no compaction would come to them for days. The store removes each file that has only expired ones.
+
+## What it gains
+
+On `dense` at 25,000 a second and 32 quiet cores. Times are a booking's p50 and p99 in ms.
+
+| | with no id | with ids |
+| --- | --- | --- |
+| d35c3701 | 3.0, 6.8 to 7.9; 590 to 635 µs | 6.5, 22 to 27; 905 µs |
+| With bales | 2.9, 6.5; 590 µs | 4.3 to 4.9, 11 to 12; 750 to 770 µs |
+| The same, in a trial whose leaders never count as busy, and so hand no runs to other threads | | 3.75, 11 to 13; 695 µs |
+
+The short digests, and an outline that is worked out only when a receipt needs it, came with the bales and were not timed by themselves.
+
+**Disk.** The store's files at one node, after 50 s at 16,000 a second, which is 437,000 writes in the network. One run each, and none longer.
+
+| port | with no id | with ids | for each write anywhere | before |
+| --- | --- | --- | --- | --- |
+| ZADUR, two nodes | 12.8 and 13.0 MB | 24.2 and 24.9 MB | 26 and 27 bytes | 77 |
+| GRPIR | 13.5 | 25.3 | 27 | |
+| CNSHA, which makes 16% of the writes | 21.7 | 44.2 | 51 | 118 |
+
+Without a port's own ids that is about 25 bytes. A store that was given 20 million receipts like a booking's had 32 bytes for each.
+
+## What it costs
+
+That store took 71 s to unbale them, on a busy machine, and then had 90 bytes for each. So the heir of a port that has run at its peak for a day, with 200 million ids,
+waits 12 minutes or more before the lost port is removed. That is extrapolated, and compactions will make it worse. A standby waits for nothing.
+
+## What stands in the way
+
+**The aim for the disk was 15 bytes, and a UUID alone has 16.** The three digests take 12, and the position 3 or 4.
+A hash of 8 bytes in place of the id would still leave 23. Backups carry ids by name, so every restored site would have to seek each new id under its hash too,
+and among 200 million ids about one takeover in 500 would refuse an innocent request. To reach 15, the digests would have to share 4 bytes,
+and then one in some thousands of different requests under a used id would be told that it has committed. Neither was built.
+
+**The aim for the time was a tenth over the bare call, and the CPU is 18% over at best.** What is left is spread thin, and much of it looks like misses of the cache on threads that wake for little.
+These are shares of the servers' samples with ids, from one profile at 16,000 a second.
+
+| | share |
+| --- | --- |
+| Adding to bales, at 42 nodes | 1.7%, and 0.5% to place each receipt |
+| Looking the id up, and its referral | 1.5% |
+| Making its record and its receipts | 1.3% |
+| The session's digests | 1.1% |
+| Writing back and flushing | 1.3% |
+| Decoding and encoding the longer programs and updates | 0.8% |
+| The leaders' overlays | 0.7% |
+| Seeking the id among a group's rows | 0.6% |
+
+Two of those could be halved. Receipts could be staged in one buffer before they are sorted into bales. A holder's leader could leave them out of its overlay, but then a wrong forecast would be unsafe.
+
+## Wrong guesses
+
+- *The stream would have to change.* It is an eighth of the cost.
+- *With the receipts out of the way, the call would be as quick as a bare one.* The first profile with bales had a tenth of its samples on the threads that run transactions ahead. A leader that is a little busier tips over into that.
