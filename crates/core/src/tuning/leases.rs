@@ -21,8 +21,10 @@ pub struct LeaseTuning {
     pub contended_for: Duration,
     /// A clock that leases have held at one tick for this long must move before another is granted.
     pub lease_hold_max: Duration,
-    /// How long clients may keep a late clock from its next stop, but for a last try. Other sites' turns begin only when it gets there.
+    /// How long clients may keep a late clock from its next stop, but for a last try or a pass. Other sites' turns begin only when it gets there.
     pub overdue_hold_max: Duration,
+    /// How long after that stop was due the clock may still wait for blocks that have passes and are at work.
+    pub window_overrun_max: Duration,
 }
 
 impl Default for LeaseTuning {
@@ -37,6 +39,7 @@ impl Default for LeaseTuning {
             contended_for: Duration::from_millis(500),
             lease_hold_max: Duration::from_millis(50),
             overdue_hold_max: Duration::from_millis(10),
+            window_overrun_max: Duration::from_millis(50),
         }
     }
 }

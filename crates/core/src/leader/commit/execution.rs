@@ -78,6 +78,11 @@ impl Execution {
         (self.spent >= self.allowance).then_some(self.runs)
     }
 
+    /// Whether even a poll with no late lane would have done all the work that it may.
+    pub fn has_spent_all(&self) -> bool {
+        self.spent >= self.context.tuning.limits.serial_units_max
+    }
+
     /// `limit` is what the read rule now says of the transaction's last run.
     pub fn run(
         &mut self,

@@ -11,7 +11,8 @@
 //!
 //! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
 //! [`crate::LeaseTuning::lease_hold_max`] must move before another is granted. Other sites wait for a late clock to reach its next
-//! stop, so only a last try keeps it from that for more than [`crate::LeaseTuning::overdue_hold_max`]. That goes for [passes](super::windows) too.
+//! stop, so only a last try keeps it from that for more than [`crate::LeaseTuning::overdue_hold_max`]. [Passes](super::windows) may keep it
+//! [for longer](super::overrun), while their blocks are at work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use crate::context::Context;
 use crate::rules::Read;
 use crate::run::{Ran, Reads};
 use crate::site::Frontier;
-use crate::{LockerId, Tuning};
+use crate::{LeaseTuning, LockerId, Tuning};
 
 /// After last tries have held the late clock, it goes on unheld for this many times as long.
 const RESTS_PER_HOLD: u32 = 4;
@@ -387,14 +388,15 @@ impl Leases {
             .any(|lease| lease.is_last_try && lease.rows.iter().any(|key| Fragment::of(key) == fragment))
     }
 
-    /// Whether the late clock must not move to `step`, since that would cost a block its chance. So it does any that has a pass.
+    /// Whether the late clock must not move to `step`, since that would cost a block its chance. If any has a pass, the clock is
+    /// wanted for those until `passes_until`.
     pub fn holds_late_clock(
         &mut self,
         now: Moment,
         frontier: &Frontier,
         step: Tick,
         next_stop: Tick,
-        has_passes: bool,
+        passes_until: Option<Moment>,
     ) -> bool {
         let (at, clock) = (Position::start_of(step, self.context.rank()), frontier.clock(Lane::Late));
         let needs_clock = |lease: &&Lease| {
@@ -403,15 +405,18 @@ impl Leases {
         let for_last_try = self.with_say_over(Lane::Late).filter(needs_clock).map(|lease| lease.is_last_try).max();
         if for_last_try.is_some() {
             note_hold(&mut self.late_held, now, clock);
-        } else if !has_passes {
+        } else if passes_until.is_none() {
             return false;
         }
         if step >= next_stop && !self.is_overdue(clock) {
             self.late_overdue = Some((clock, now));
-            self.overdue_until = Some(now + self.context.tuning.leases.overdue_hold_max);
         }
-        let is_over = self.overdue_hold_left(now, clock).is_zero();
-        if let Some((_, since)) = self.late_overdue.filter(|_| is_over && for_last_try == Some(true)) {
+        let Some((_, since)) = self.late_overdue.filter(|_| self.is_overdue(clock)) else { return true };
+        let LeaseTuning { overdue_hold_max, window_overrun_max, .. } = self.context.tuning.leases;
+        let until = passes_until.unwrap_or(since).min(since + window_overrun_max).max(since + overdue_hold_max);
+        let is_over = now >= until;
+        self.overdue_until = Some(until).filter(|_| !is_over);
+        if is_over && for_last_try == Some(true) {
             self.late_rests_until = now + RESTS_PER_HOLD * now.since(since);
         }
         !is_over || for_last_try == Some(true)
@@ -432,10 +437,9 @@ impl Leases {
         self.late_overdue.is_some_and(|(tick, _)| tick == clock)
     }
 
-    /// For how much longer it may be.
-    pub fn overdue_hold_left(&self, now: Moment, clock: Tick) -> Duration {
-        let since = self.late_overdue.filter(|_| self.is_overdue(clock)).map_or(now, |(_, since)| since);
-        self.context.tuning.leases.overdue_hold_max.saturating_sub(now.since(since))
+    /// For how long it has been, if it is.
+    pub fn overdue_for(&self, now: Moment, clock: Tick) -> Option<Duration> {
+        self.late_overdue.filter(|_| self.is_overdue(clock)).map(|(_, since)| now.since(since))
     }
 
     /// When the next lease or hold ends.

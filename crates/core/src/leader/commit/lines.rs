@@ -171,7 +171,7 @@ impl Lines {
             limit.note_departure();
         }
         let moved_up = self.front(key).filter(|other| !front_before.contains(other));
-        moved_up.for_each(|other| waiting.wake(Blocker::RowQueue(other)));
+        moved_up.for_each(|other| waiting.wake_for_row(other));
     }
 }
 

@@ -2,11 +2,11 @@
 //!
 //! On a machine that is full, more would each only take longer, and all would miss the window together. But a block spends most of
 //! its pass waiting: for a commit, for marks, and for its client. Where those are slow, a pass is used once in a phase, and a fixed limit
-//! refuses work while the cores are idle. So it grows while it keeps blocks out and those that it lets in end in time.
+//! refuses work while the cores are idle. So it grows while windows close on blocks that it has kept out, and those that it lets in end in time.
 //! `journal/what-refuses-a-block.md` has the figures.
 
 /// Fewer cure nothing, since most of a block's time is then not its own node's queue.
-const LEAST: usize = 32;
+const LEAST: usize = 16;
 const MOST: usize = 512;
 /// The limit falls if more than one block in this many misses its window. Far partners and stalls cause some misses at any limit.
 const BLOCKS_PER_MISS: usize = 8;
@@ -66,7 +66,7 @@ mod tests {
     #[test]
     fn it_follows_the_demand_while_blocks_end_in_time_and_the_capacity_when_they_do_not() {
         let limit = &mut PassLimit::new();
-        assert_eq!(limit_after(limit, 20, 1000), LEAST);
+        assert_eq!(limit_after(limit, 10, 1000), LEAST);
         assert!((100..125).contains(&limit_after(limit, 100, 1000)));
         assert!((60..100).contains(&limit_after(limit, 1000, 60)));
         assert_eq!(limit_after(limit, 1000, 5), LEAST);

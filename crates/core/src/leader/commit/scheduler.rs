@@ -305,6 +305,9 @@ impl Scheduler {
 
     fn may_run_more(&self, env: &Environment) -> bool {
         let is_log_behind = env.is_congested || env.pending.is_full(&self.context.tuning);
-        self.execution.exhausted_after().is_none() && !is_log_behind && !self.execution.long.has_site()
+        // A row's next grant must share the entry of the last COMMIT, or it would wait for a second sync.
+        let has_time = self.execution.exhausted_after().is_none()
+            || self.transactions.waiting.is_handing_over() && !self.execution.has_spent_all();
+        has_time && !is_log_behind && !self.execution.long.has_site()
     }
 }

@@ -129,6 +129,10 @@ pub(in crate::leader) struct WindowWanted {
     pub is_gauge: bool,
     /// Whether a window has closed without letting it in.
     pub is_left_behind: bool,
+    /// The last stop at which its node had no room for it.
+    pub kept_at_node: Option<Tick>,
+    /// The first at which it has stood without its marks.
+    pub first_stop: Option<Tick>,
     /// Set while its window is open at this tick, and it has not been let in.
     pub held_back_at: Option<Tick>,
     /// See [`Window::prelude`]. This is from 0 to 1.
@@ -145,6 +149,8 @@ impl WindowWanted {
             is_retry,
             is_gauge: true,
             is_left_behind: false,
+            kept_at_node: None,
+            first_stop: None,
             held_back_at: None,
             prelude: f32::from(prelude.min(100)) / 100.0,
             head_start: None,

@@ -105,7 +105,8 @@ impl Transactions {
                 Order::WokenFirst { newcomers } => (newcomers, false),
                 Order::Alternate => (TransactionId::MAX, self.was_last_woken && !self.queued.is_empty()),
             };
-            let woken = if prefers_queued { None } else { self.waiting.next_woken() };
+            let woken =
+                if prefers_queued && !self.waiting.is_handing_over() { None } else { self.waiting.next_woken() };
             self.was_last_woken = woken.is_some();
             let id = woken.or_else(|| self.queued.pop_front_if(|id| *id < newcomers))?;
             if let Some(taken) = self.take_to_run(id) {

@@ -78,6 +78,8 @@ pub(in crate::leader) struct Waiting {
     woken: BTreeSet<TransactionId>,
     /// These run before the others that have been woken.
     ahead: BTreeSet<TransactionId>,
+    /// These have come to the front of a row's line, and run after the writers that have waited for that row.
+    next_in_line: BTreeSet<TransactionId>,
 }
 
 impl Waiting {
@@ -90,6 +92,7 @@ impl Waiting {
         self.blocked.remove(&(blocker, id));
         self.woken.remove(&id);
         self.ahead.remove(&id);
+        self.next_in_line.remove(&id);
     }
 
     pub fn wake(&mut self, blocker: Blocker) {
@@ -103,6 +106,12 @@ impl Waiting {
     pub fn wake_ahead(&mut self, blocker: Blocker) {
         let range = (blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX);
         self.ahead.extend(self.blocked.extract_if(range, |_| true).map(|(_, id)| id));
+    }
+
+    /// The row that `locker` waits for is idle until it has run.
+    pub fn wake_for_row(&mut self, locker: LockerId) {
+        let range = (Blocker::RowQueue(locker), TransactionId(0))..=(Blocker::RowQueue(locker), TransactionId::MAX);
+        self.next_in_line.extend(self.blocked.extract_if(range, |_| true).map(|(_, id)| id));
     }
 
     pub fn wake_first(&mut self, blocker: Blocker) {
@@ -173,14 +182,36 @@ impl Waiting {
     }
 
     pub fn has_woken(&self) -> bool {
-        !self.woken.is_empty() || !self.ahead.is_empty()
+        !self.woken.is_empty() || !self.ahead.is_empty() || self.is_handing_over()
+    }
+
+    /// Whether a row has come free, and has yet to be given to the next in its line.
+    pub fn is_handing_over(&self) -> bool {
+        !self.next_in_line.is_empty()
     }
 
     pub fn next_woken(&mut self) -> Option<TransactionId> {
-        self.ahead.pop_first().or_else(|| self.woken.pop_first())
+        self.ahead.pop_first().or_else(|| self.next_in_line.pop_first()).or_else(|| self.woken.pop_first())
     }
 
     fn wake_range(&mut self, range: impl RangeBounds<(Blocker, TransactionId)>, most: usize) {
         self.woken.extend(self.blocked.extract_if(range, |_| true).take(most).map(|(_, id)| id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_goes_to_the_writers_that_have_waited_for_it_and_then_to_the_next_in_line_before_all_else() {
+        let (mut waiting, [holder, next]) = (Waiting::default(), [1, 2].map(LockerId));
+        let blockers = [Blocker::Ping, Blocker::RowQueue(next), Blocker::LeasedRow(holder)];
+        (0..).zip(blockers).for_each(|(id, blocker)| waiting.block(TransactionId(id), blocker));
+        waiting.wake(Blocker::Ping);
+        waiting.wake_ahead(Blocker::LeasedRow(holder));
+        waiting.wake_for_row(next);
+        let order = [(); 3].map(|_| (waiting.is_handing_over(), waiting.next_woken().unwrap().0));
+        assert_eq!(order, [(true, 2), (true, 1), (false, 0)]);
     }
 }

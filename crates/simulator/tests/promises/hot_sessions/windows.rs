@@ -231,7 +231,11 @@ fn busy() -> Traffic {
 
 #[test]
 fn bookings_on_hot_rows_wait_for_a_window_and_then_win_their_first_try() {
-    let mut desk = Desk::start(1);
+    (1..5).for_each(hot_rows_with);
+}
+
+fn hot_rows_with(seed: u64) {
+    let mut desk = Desk::start(seed);
     let before = desk.lanes(0).window_commits;
     desk.run(&busy(), millis(3000));
     let jobs = desk.finish();
@@ -266,6 +270,30 @@ fn a_row_that_cannot_keep_up_has_its_own_bookings_refused_within_a_second() {
     assert!(jobs.iter().all(|job| job.partners.is_some() || job.took < millis(50)), "a plain write was held up");
 }
 
+/// A's row must be busy for most of the time, although its partners' marks come 20 and 50 ms into each phase of 75.
+#[test]
+fn a_hot_row_is_served_past_the_end_of_its_phase_and_so_keeps_up() {
+    for seed in 10..13 {
+        let mut desk = Desk::start(seed);
+        let elsewhere = Traffic { bookings: 10.0, pause: millis(1), ..busy() };
+        for _ in 0..4000 {
+            if desk.random.random_bool(0.075) {
+                let partner = desk.random.random_range(1..3);
+                desk.add(Job { row: (0, 1), partners: Some((partner, partner)), pause: millis(1), ..Job::default() });
+            }
+            desk.run(&elsewhere, millis(1));
+        }
+        let jobs = desk.finish();
+        assert_serializable(&jobs);
+        assert!(stale(&jobs).is_none());
+        let refused = jobs.iter().filter(|job| job.error.is_some()).count();
+        let lost = bookings(&jobs).filter(|job| job.tries > 1).count();
+        let slow = share_of(&jobs, |job| job.took > millis(350));
+        assert!(refused == 0 && lost <= 5 && slow <= 10, "seed {seed}: {refused} refused, {lost} lost, {slow}% slow");
+        assert!(jobs.iter().all(|job| job.partners.is_some() || job.took < millis(50)), "a plain write was held up");
+    }
+}
+
 #[test]
 fn clients_that_pause_in_their_windows_and_second_tries_hold_no_clock_for_long() {
     let mut desk = Desk::start(3);
@@ -293,7 +321,11 @@ fn share_of(jobs: &[Job], is_so: impl Fn(&Job) -> bool) -> usize {
 
 #[test]
 fn phases_grow_for_blocks_that_miss_their_windows_and_shorten_afterwards() {
-    let mut desk = Desk::start(7);
+    (7..10).for_each(slow_and_then_prompt_with);
+}
+
+fn slow_and_then_prompt_with(seed: u64) {
+    let mut desk = Desk::start(seed);
     let prompt = Traffic { bookings: 10.0, plain_writes: 10.0, rows: 1..9, ..Traffic::default() };
     let mut measure = |traffic: &Traffic, settling| {
         desk.run(traffic, millis(settling));

@@ -19,13 +19,16 @@ impl Scheduler {
             late.note_fence(env.time);
         }
         let before = env.pending.frontier.clock(Lane::Late);
-        let (next_stop, has_passes) = (late.next_stop(before), self.windows.has_passes());
+        let latest = env.now + late.time_until_late_by(self.windows.overrun.longest(), before);
+        let (next_stop, passes_until) = (late.next_stop(before), self.windows.at_work_until().map(|it| it.min(latest)));
         let phase = late.phases.length();
+        let has_time = !late.time_until_late_by(self.windows.overrun.planned(), before).is_zero();
         let may_be_late = || {
             let mut due = self.transactions.iter().filter(|(_, it)| it.turn == Some(before));
-            due.any(|(_, it)| !can_miss_turn(&self.context, env.now, it, phase))
+            due.any(|(_, it)| !can_miss_turn(&self.context, &self.windows, (env.now, has_time), it, phase))
         };
-        let is_held = |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step, next_stop, has_passes);
+        let is_held =
+            |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step, next_stop, passes_until);
         let Some(event) =
             late.advance(env.now, env.time, &env.pending.frontier, (&self.late.turns, may_be_late), wanted, is_held)
         else {

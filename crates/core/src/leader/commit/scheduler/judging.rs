@@ -221,7 +221,8 @@ impl Scheduler {
             is_at_each_site: false,
             grant,
         };
-        if joined.is_some_and(|locker| self.row_queues.is_awaited(locker) || self.windows.has_rival(locker)) {
+        let holder = joined.or(it.window.as_ref().map(|it| it.locker).filter(|&it| self.windows.is_first(it)));
+        if holder.is_some_and(|locker| self.row_queues.is_awaited(locker) || self.windows.has_rival(locker)) {
             // The whole queue waits for this entry. A hurried one costs many transactions' CPU.
             env.pending.hurry();
         }

@@ -12,13 +12,10 @@ use crate::leader::commit::environment::{Decision, Environment};
 use crate::leader::commit::last_run::LastRun;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::Blocker;
-use crate::leader::commit::windows::{Entry, Opened, Opening};
+use crate::leader::commit::windows::{Entry, Opened, Opening, PATIENCE, Windows};
 use crate::leader::time::lanes::phases::Phases;
 use crate::site::Limit;
 use crate::{LockerId, RowGrant};
-
-/// How long a block goes on missing turns for late marks, before the clock waits for it. That is about two turns.
-const PATIENCE: Duration = Duration::from_millis(600);
 
 impl Scheduler {
     /// What becomes of a request for a window, if that is known without a run.
@@ -42,7 +39,7 @@ impl Scheduler {
     pub(super) fn note_end_of_block(&mut self, env: &Environment, locker: LockerId) {
         if let Some((stop, queued)) = self.windows.note_commit(env.now, locker) {
             // Longer phases would only bring larger bursts, in which it would queue for longer.
-            let span = env.time.since(stop).saturating_sub(queued + self.context.tuning.leases.overdue_hold_max);
+            let span = env.time.since(stop).saturating_sub(queued + self.windows.overrun.usual());
             self.sampler.note_stretch_needed(Phases::stretch_for(&self.context, span));
         }
     }
@@ -77,6 +74,13 @@ impl Scheduler {
         let Some((link, last)) = partners.iter().map(|&site| (env.contacts.time_to_ask(site), site)).max() else {
             return false;
         };
+        // An earlier stop is not recent enough for it in any case.
+        if it.began + link <= at.tick {
+            window.first_stop.get_or_insert(at.tick);
+        }
+        if !self.windows.may_go_ahead(it.origin.member, window) {
+            return false;
+        }
         let has_start = self.windows.is_time_to_start(env.now, window, last, (at.tick + link).since(env.time));
         if has_start {
             (window.head_start, it.last_run) = (Some((at.tick, partners)), LastRun::default());
@@ -114,6 +118,7 @@ impl Scheduler {
         let is_ahead = !awaited.is_empty();
         let has_rows = rows.is_empty()
             || !self.windows.has_pass_for(rows)
+                && !self.windows.is_hot(rows)
                 && self.row_queues.take_if_free(locker, rows, until, waiting)
                 && (is_ahead || self.leases.protect(env.now, &env.pending.frontier, locker, rows.clone(), until));
         if !has_rows {
@@ -137,19 +142,38 @@ impl Scheduler {
     fn opening(&self, env: &Environment, it: &Transaction) -> Option<Opening> {
         let (late, clock) = (it.window.as_ref().and(env.clocks.late.as_ref())?, env.pending.frontier.clock(Lane::Late));
         let link = awaited_marks(env, it).map(|site| env.contacts.time_to_ask(site)).max();
+        let furthest = it.waited_for.iter().map(|&site| env.contacts.time_to_ask(site)).max().unwrap_or_default();
+        let overrun = self.windows.overrun.planned();
+        // Other sites may hold the clock's target back, which must not make the window last for ever.
+        let hold_left = self.leases.overdue_for(env.now, clock).map_or(Duration::MAX, |it| overrun.saturating_sub(it));
         Some(Opening {
             clock,
             opens_in: link.map_or(Duration::ZERO, |link| (clock + link).since(env.time)),
-            closes_in: late.time_to_next_stop(clock) + self.leases.overdue_hold_left(env.now, clock),
+            closes_in: late.time_until_late_by(overrun, clock).min(hold_left),
+            longest: (late.phases.length() + self.windows.overrun.usual()).saturating_sub(furthest),
         })
     }
 }
 
 /// Whether the clock should rather leave the stop of `it` than be late for the next. A site that waited for each late mark would
 /// be late for all its own partners, and they for theirs. But a link that outlasts the `phase` would never give a block its turn.
-pub(super) fn can_miss_turn(context: &Context, now: Moment, it: &Transaction, phase: Duration) -> bool {
+/// And a partner with a hot row is always a little late, so a block misses only one turn while its own site `has_time`.
+pub(super) fn can_miss_turn(
+    context: &Context,
+    windows: &Windows,
+    (now, has_time): (Moment, bool),
+    it: &Transaction,
+    phase: Duration,
+) -> bool {
     let is_near = |limit: Limit| context.plan.round_trip(context.site, limit.writer) / 2 < phase;
-    (it.window.is_some() || it.confirmed.is_some()) && now.since(it.received) < PATIENCE && it.limit.is_none_or(is_near)
+    let has_patience = now.since(it.received) < PATIENCE;
+    let can_wait = match &it.window {
+        // Its row has enough to do, and would most likely have no room for it.
+        Some(window) if window.is_left_behind && windows.is_hot(&window.rows) => true,
+        Some(window) => has_patience && !(has_time && window.first_stop.is_some_and(|stop| Some(stop) < it.turn)),
+        None => has_patience && it.confirmed.is_some(),
+    };
+    can_wait && it.limit.is_none_or(is_near)
 }
 
 /// The partners whose marks a request for a window has gone ahead of, and that have yet to come.

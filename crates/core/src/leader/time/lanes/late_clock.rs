@@ -203,9 +203,9 @@ impl LateClock {
         self.phases.stop_for(clock.next(), Order::Either, 1)
     }
 
-    /// How long it is until a clock at `clock` could be there.
-    pub fn time_to_next_stop(&self, clock: Tick) -> Duration {
-        self.next_stop(clock).since(self.target.max(clock))
+    /// How long it is until a clock at `clock` will have been able to go there for `span`.
+    pub fn time_until_late_by(&self, span: Duration, clock: Tick) -> Duration {
+        (self.next_stop(clock) + span).since(self.target.max(clock))
     }
 
     /// The start and the end of the step that `tick` is in, at the present pace.
