@@ -18,7 +18,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One group row, written from four ports](hot-group-rows.md)
 - [Making the retry of a block win](retries.md)
 - [Why bookings in blocks collapse at peak](blocks-at-peak.md)
-- [Windows: a hot block waits before it reads](windows.md), [why they tipped over](windows-under-strain.md), [what refuses a block](what-refuses-a-block.md), [keeping a hot row busy](keeping-a-hot-row-busy.md), [a hot row's turn](a-hot-rows-turn.md), and [the order of the stops](the-order-of-the-stops.md)
+- [Windows: a hot block waits before it reads](windows.md), [why they tipped over](windows-under-strain.md), [what refuses a block](what-refuses-a-block.md), [keeping a hot row busy](keeping-a-hot-row-busy.md), [a hot row's turn](a-hot-rows-turn.md), [bookings behind a fence](bookings-behind-a-fence.md), and [the order of the stops](the-order-of-the-stops.md)
 - [Counters: a busy number outside the serial order](counters.md)
 - [Which reads of a counter are exact](tested-numbers.md)
 - [What a statement in a block costs](a-statement-in-a-block.md), and [its floor and its layers](the-layers-of-a-statement.md)

@@ -9,6 +9,7 @@ mod many_fences;
 mod new_leaders;
 mod paused_leaders;
 mod ports;
+mod spanning;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, Lane, Moment, Obstacle, Position, SiteId, Tick, WaitedRead};
 use tidemark_wire::message::{Forwarded, Origin};
-use tidemark_wire::promises::Sites;
+use tidemark_wire::promises::{FenceId, Sites};
 
 use super::early::fences::Claim;
 use super::last_run::LastRun;
@@ -100,6 +100,8 @@ pub(in crate::leader) struct Transaction {
     pub early_writes: SmallVec<[Fragment; 4]>,
     /// The incomplete copy that it is waiting for, if that is what it is waiting for.
     pub limit: Option<Limit>,
+    /// The first fence that it has met in the late lane, and whose that is.
+    pub first_fence: Option<(SiteId, FenceId)>,
     pub waited_for: Vec<SiteId>,
     pub waited_read: Option<Box<WaitedRead>>,
     state: State,
@@ -214,6 +216,7 @@ impl Transaction {
             peers: Sites::new(),
             early_writes: SmallVec::new(),
             limit: None,
+            first_fence: None,
             waited_for: Vec::new(),
             waited_read,
             state: if is_prefetched { State::Prefetching } else { State::Queued },

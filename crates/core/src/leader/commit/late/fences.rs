@@ -5,7 +5,8 @@
 //!
 //! A write to an early row gets a fence that starts at the early clock's next [stop](super::phases). Holders on a backedge
 //! have no mark for such a row, so they must grant the fence. It always starts at one of this site's stops: a late clock that
-//! takes turns would reach any other tick only in the next phase, and the row's readers would wait all that time.
+//! takes turns would reach any other tick only in the next phase, and the row's readers would wait all that time. While clocks stay at their
+//! stops, it takes the phase in which this site's is the later. See `journal/bookings-behind-a-fence.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ use crate::rules::{Covered, HeldFence, write_rule};
 pub(in crate::leader) struct LateFences {
     context: Arc<Context>,
     pub phases: Phases,
+    /// Whether clocks are staying at their stops. A fence then holds up only the sites whose stops come after this one's.
+    pub are_stops_kept: bool,
     open: BTreeMap<FenceId, Open>,
     /// Fences that a COMMIT has finished with, for the blocks that are next in line for its rows.
     handed_on: BTreeMap<LockerId, FenceId>,
@@ -58,7 +61,13 @@ impl LateClaim {
 
 impl LateFences {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { phases: Phases::new(&context), context, open: BTreeMap::new(), handed_on: BTreeMap::new() }
+        Self {
+            phases: Phases::new(&context),
+            are_stops_kept: false,
+            context,
+            open: BTreeMap::new(),
+            handed_on: BTreeMap::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -201,7 +210,8 @@ impl LateFences {
         if needs.writes_early {
             // Not the stop just after the early clock's own: the holders' early clocks are about to leave that phase.
             let next_phase = frontier.clock(Lane::Early) + self.phases.length() / 2;
-            self.phases.stop_for(needs.from.max(next_phase), Order::Either, 1)
+            let order = if self.are_stops_kept { self.phases.order_with_later_stop() } else { Order::Either };
+            self.phases.stop_for(needs.from.max(next_phase), order, 1)
         } else {
             needs.from.max(frontier.own.marks.summary.next())
         }

@@ -150,10 +150,17 @@ impl LateLane {
         }
         let unwitnessed = env.intend(&self.context, it, Lane::Late, &needs.fenced)?;
         // Most fences are lifted before another comes. So a transaction without one of its own first just waits for that.
-        let may_just_wait = |limit: &Limit| {
-            let is_first_fence = limit.fence.is_some() && it.waited_for.is_empty() && needs.fenced.is_empty();
-            is_first_fence || limit.lane == Lane::Early || env.contacts.is_too_slow(limit.writer)
-        };
+        // Any packet of the fence's writer wakes it, so it may meet the same fence again.
+        let fence = ran.limit.and_then(|limit| Some((limit.writer, limit.fence?)));
+        let has_only_fences =
+            || ran.reads.limits(&self.context, &env.pending.frontier, at, Lane::Late).all(|it| it.fence.is_some());
+        let is_first_fence = fence.is_some()
+            && needs.fenced.is_empty()
+            && (it.waited_for.is_empty() || it.first_fence == fence && it.turn.is_none() && has_only_fences());
+        it.first_fence = it.first_fence.or(fence);
+        let may_just_wait =
+            |limit: &Limit| is_first_fence || limit.lane == Lane::Early || env.contacts.is_too_slow(limit.writer);
+        self.fences.are_stops_kept = self.turns.is_alternating(env.time);
         let turn = ran.limit.filter(|limit| !may_just_wait(limit)).map(|_| {
             // A partner that stands at a later stop of this phase is no obstacle now, but may be at the turn.
             let past_stops = Position::end_of(self.phases.end_of_stops(at.tick)).max(at);

@@ -157,6 +157,11 @@ impl Phases {
         }
     }
 
+    /// The order in which fewer sites' stops come after this one's.
+    pub fn order_with_later_stop(self) -> Order {
+        if 2 * self.index as u64 >= self.site_count { Order::Down } else { Order::Up }
+    }
+
     pub fn suits(self, stop: Tick, order: Order) -> bool {
         let phase = self.phase_of(stop);
         phase.is_multiple_of(self.spacing)

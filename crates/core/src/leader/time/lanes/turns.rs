@@ -107,10 +107,15 @@ impl Turns {
         self.due.range(clock.next()..).next().map_or(Tick::MAX, |(&stop, _)| stop)
     }
 
+    /// Whether turns are in such demand that a late clock moves only from stop to stop.
+    pub fn is_alternating(&self, time: Tick) -> bool {
+        time < self.alternating_until
+    }
+
     /// How far a late clock at `clock` may move toward `target`. While turns are in demand it stays at each stop for the
     /// whole phase, so that a transaction that comes meanwhile can use the marks that are already here.
     pub fn bound(&self, time: Tick, clock: Tick, target: Tick) -> Tick {
-        let target = if time < self.alternating_until { self.phases.last_stop(target) } else { target };
+        let target = if self.is_alternating(time) { self.phases.last_stop(target) } else { target };
         self.first_due_after(clock).min(target)
     }
 
