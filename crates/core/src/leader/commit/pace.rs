@@ -7,6 +7,9 @@ use tidemark_base::Moment;
 use crate::Limits;
 
 const TURN_REMEMBERED_FOR: Duration = Duration::from_millis(1500);
+/// Fewer runs than this take under a fifth of a thread. If that is busy all the same, it is with entries and packets, which come in
+/// larger batches as it slows, and running ahead only costs. See `journal/when-to-run-ahead.md`.
+const MANY_ARRIVALS: (u32, Duration) = (600, Duration::from_millis(100));
 
 #[derive(Default)]
 pub(in crate::leader) struct Pace {
@@ -16,6 +19,8 @@ pub(in crate::leader) struct Pace {
     cut_short: Option<(Moment, u32)>,
     /// The longest time from such a poll to the next that has lately been seen, and when.
     longest_turn: (Duration, Moment),
+    /// Since when it has counted arrivals, their number, and whether there were many in the time before.
+    arrivals: (Moment, u32, bool),
 }
 
 impl Pace {
@@ -39,6 +44,17 @@ impl Pace {
         self.cut_short = Some((now, runs));
     }
 
+    /// Counts a transaction that could be run ahead, and says whether there have lately been many.
+    pub fn note_arrival(&mut self, now: Moment) -> bool {
+        let ((since, count, were_many), (many, span)) = (&mut self.arrivals, MANY_ARRIVALS);
+        *count += 1;
+        if now.since(*since) >= span {
+            *were_many = span * *count >= now.since(*since).saturating_mul(many);
+            (*since, *count) = (now, 0);
+        }
+        *were_many
+    }
+
     pub fn was_cut_short(&self) -> bool {
         self.cut_short.is_some()
     }
@@ -51,5 +67,23 @@ impl Pace {
     /// How long a message may wait behind the work.
     pub fn longest_turn(&self) -> Duration {
         self.longest_turn.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hubs_peak_is_not_many_arrivals_and_neither_is_the_first_after_a_pause() {
+        let (mut pace, mut now) = (Pace::default(), Moment(0));
+        let verdicts = [2_200, 14_000, 1, 14_000, 4_000].map(|rate| {
+            let arrive = |_| {
+                now = now + Duration::from_secs(1) / rate;
+                pace.note_arrival(now)
+            };
+            Vec::from_iter((0..rate).map(arrive)).pop() == Some(true)
+        });
+        assert_eq!(verdicts, [false, true, false, true, false]);
     }
 }

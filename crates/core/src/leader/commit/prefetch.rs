@@ -1,6 +1,6 @@
 //! Keeps disk reads, and most of the execution, off the serial path.
 //!
-//! While the store is having to wait for its disk, or the leader's thread is busy, each new transaction first runs on
+//! While the store is having to wait for its disk, or the leader's thread is busy with runs, each new transaction first runs on
 //! another thread. Many such runs wait for the disk side by side, and the leader's thread keeps [what holds](crate::run::RunAhead)
 //! of each. At other times this would only be more work and more wake-ups, so it is not done.
 

@@ -186,12 +186,13 @@ impl Scheduler {
             matches!(request.queueing, Some(Queueing::Join(it, _) | Queueing::Leave(it)) if self.windows.has_rival(it));
         // A request for a window has no statements, and nothing of a run ahead is kept for one that asks for rows.
         let is_worth_running_ahead = !is_urgent && !matches!(request.queueing, Some(Queueing::Join(..)));
+        let limits = &self.context.tuning.limits;
+        let mut needs_help =
+            || self.pace.note_arrival(env.now) && env.is_thread_busy || self.pace.is_busy(open, limits);
         let is_prefetched = request.window.is_none()
             && (env.view.store.is_waiting_for_disk()
-                || request.has_claims.is_none()
-                    && is_worth_running_ahead
-                    && (env.is_thread_busy || self.pace.is_busy(open, &self.context.tuning.limits)))
-            || self.context.tuning.limits.always_prefetches;
+                || request.has_claims.is_none() && is_worth_running_ahead && needs_help())
+            || limits.always_prefetches;
         let (clock, is_under_way) = (env.pending.frontier.present().tick, request.is_under_way);
         let mut transaction = Transaction::new((env.now, clock), origin, forwarded, is_prefetched);
         self.row_queues.receive(env.now, &mut transaction);
