@@ -46,6 +46,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One request id, two owners](one-id-two-owners.md)
 - [A model of request ids](a-model-of-request-ids.md)
 - [Receipts in bales](receipts-in-bales.md)
+- [When a leader has others run ahead](when-to-run-ahead.md)
+- [A port with a day's request ids](a-days-request-ids.md)
 
 **A node**
 

@@ -1,6 +1,6 @@
 # A port with a day's request ids
 
-**With the default budget of 4 GiB, a port with 198 million ids books as quickly as one with none. With 1,280 MiB it does not.** [The sizes](../docs/sizing.md) now allow memory for ids.
+**With the default budget of 4 GiB, a port with 198 million ids booked as quickly as one with none, in one run. With 1,280 MiB it did not.** [The sizes](../docs/sizing.md) now allow memory for ids.
 
 ## The question
 
