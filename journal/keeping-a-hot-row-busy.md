@@ -56,6 +56,17 @@ So the longer wait gains nothing until the head start has gone. The third cause 
 
 That machine had two states, and a run could fall into either. In the bad one, blocks lose their windows, their retries make the clocks stand, and all sites run over 100 ms late. So those rows rank nothing finely.
 
+**The build as it stands was not timed change by change.** The last three rows of the table of changes, and the earning of the wait, came after those runs, and only the simulator's tests hold them.
+On 26 cores of a machine that was busy with builds, at 16,000 a second, it had 261 and 5,186 refused in two runs. With 48 passes at each node it collapsed, and so it did with a hub and a small port stopped for 20 ms in every 100.
+One run of the old code with those stops had 914 refused, and 15% less CPU for each transaction, so the machine was not the same from minute to minute. **The target for stopped ports is not shown.**
+
+## What stands in the way
+
+- **The turn.** The hottest row keeps up with a turn of 7 ms, and not with one of 9.5. At 25,000 it was 9.6 in the best run, with the row held for 77% of the time, and it served 89 blocks a second of 150.
+- **A machine that is full still tips over,** as it did before, and may not recover. Requests for windows then time out, their blocks go on without, and their retries ask for leases. In two such runs the clocks stood 70 and 102 ms a phase for those
+  requests' partners, and were held back 89 and 70 by other sites' marks. Passes were not among the five largest causes. The next thing to try is that a request for a lease may miss a turn too, or that a block is refused when its window times out.
+- **The furthest pairs.** Two links of 75 ms and two loaded windows do not fit in two phases, so at 25,000 the phases stretch, and the median is near 290 ms.
+
 ## What failed
 
 - **Standing for every late mark, for 20 ms.** All sites became late, so the hub gained less: a p99 of 402 against 347 in the simulator, and 392 refused against 368.
@@ -73,4 +84,4 @@ A block that a window has closed on is now refused after 1.3 s even if there is 
 
 ## Checks
 
-`a_hot_row_is_served_past_the_end_of_its_phase_and_so_keeps_up` is new. `phases_grow_for_blocks...` failed on 7 of 24 seeds before, and `bookings_on_hot_rows...` on one. Each now runs several.
+`a_hot_row_is_served_past_the_end_of_its_phase_and_so_keeps_up` is new, and the old code has 75 refused in it. `phases_grow_for_blocks...` failed on 7 of 24 seeds before, and `bookings_on_hot_rows...` on one. Each now runs several. The landed code passed those two, the new one and three others of that file with six more sets of seeds.
