@@ -13,7 +13,11 @@ type Cores = BTreeSet<usize>;
 /// Nodes enter and leave their shares with the load, so this is to be called often.
 pub fn place(workers: &BTreeSet<u32>, nodes: &BTreeSet<u32>) {
     let Some(all) = cores_of(std::process::id()) else { return };
-    let shares: Vec<_> = nodes.iter().map(|&node| share_of(node, &all)).collect();
+    let threads: Vec<_> = nodes.iter().map(|&node| confined_threads(node, &all)).collect();
+    let shares: Vec<Cores> = threads.iter().map(|threads| threads.iter().flatten().copied().collect()).collect();
+    // A core that just one thread keeps to is a busy leader's.
+    let is_leaders = |core: &usize| threads.iter().flatten().filter(|cores| cores.contains(core)).count() == 1;
+    let all = all.into_iter().filter(|core| !is_leaders(core)).collect();
     let mut cores = CpuSet::new();
     choose(all, &shares, workers.len()).into_iter().for_each(|core| cores.set(core));
     for worker in workers.iter().filter_map(|&worker| Pid::from_raw(worker as i32)) {
@@ -33,11 +37,11 @@ fn choose(all: Cores, shares: &[Cores], workers: usize) -> Cores {
     if free.len() >= workers && 4 * roaming < shares.len() { free } else { all }
 }
 
-/// The cores of those of a process's threads that keep off some of `all`.
-fn share_of(process: u32, all: &Cores) -> Cores {
+/// The cores of each of a process's threads that keeps off some of `all`.
+fn confined_threads(process: u32, all: &Cores) -> Vec<Cores> {
     let threads = std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
     let cores = threads.filter_map(|thread| cores_of(thread.file_name().to_str()?.parse().ok()?));
-    cores.filter(|cores| !cores.is_superset(all)).flatten().collect()
+    cores.filter(|cores| !cores.is_superset(all)).collect()
 }
 
 fn cores_of(thread: u32) -> Option<Cores> {

@@ -37,7 +37,7 @@ impl Helm {
     }
 
     fn run(&self, driver: Driver) -> ! {
-        core_share::join();
+        core_share::join_as_core_thread();
         driver.note_own_thread();
         let (mut driver, mut ready) = (self.driver.get_or_init(|| Mutex::new(driver)).lock(), Vec::new());
         loop {
