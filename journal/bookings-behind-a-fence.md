@@ -17,6 +17,9 @@ The `freight` example on `dense`, with `--rate 13750 --exact 0.107 --spanning 0.
 | **And a spanning write takes the phase in which its site's stop is later,** while clocks stay at their stops. A fence holds up only the sites whose stops follow its own. | 48 | 656 / 823 |
 | as built, with two seeds | 46; 47 | 646 / 824; 643 / 808 |
 
+**On real nodes the gain is less clear.** At 14,000 a second on 26 shared cores, three runs in turn had 44, 53 without, and 48. At 25,000 on 32 cores, two runs had 75 and 76, and one without had 109 while its host withheld cores.
+An earlier build without them had 61 on another host. These were runs of 4 s.
+
 **It costs** a spanning write half a phase on average, while exact reads are frequent at its site.
 Both tests in `lanes/spanning.rs` fail without these: bookings then take 96 ms and not 77, and 77 and not 3.
 

@@ -91,7 +91,8 @@ pub fn start(sites: &Neighbourhood) -> std::io::Result<()> {
     let own_core = sites.kept_core(sites.own, count);
     let kept = Vec::from_iter((0..sites.loads.len()).filter_map(|site| sites.kept_core(site, count)));
     process::spawn_urgent("core-share", move || {
-        let (mut policy, mut alone, mut machine) = (Policy::default(), Policy::default(), MachineUse::of(allowed_cores()));
+        let (mut policy, mut alone, mut machine) =
+            (Policy::default(), Policy::default(), MachineUse::of(allowed_cores()));
         let mut is_machine_full = false;
         loop {
             let was_full = is_machine_full;
@@ -102,7 +103,9 @@ pub fn start(sites: &Neighbourhood) -> std::io::Result<()> {
             if !has_moved && !has_core_thread_moved && is_machine_full == was_full {
                 continue;
             }
-            let is_usual = |place| if policy.is_within { share.contains(&place) } else { !is_machine_full || !kept.contains(&place) };
+            let is_usual = |place| {
+                if policy.is_within { share.contains(&place) } else { !is_machine_full || !kept.contains(&place) }
+            };
             for &(thread, ..) in MEMBERS.lock().iter() {
                 let own_core = own_core.filter(|_| alone.is_within && CORE_THREAD.get() == Some(&thread));
                 confine(thread, |place| own_core.map_or(is_usual(place), |own| place == own));
@@ -133,7 +136,8 @@ fn measure_window(is_machine_full: bool) -> [Demand; 2] {
     for (thread, clock, last) in MEMBERS.lock().iter_mut() {
         let times = clock.read().since_last(last);
         for demand in &mut demands[..if CORE_THREAD.get() == Some(thread) { 2 } else { 1 }] {
-            *demand = demand.with_thread(times.running.div_duration_f32(length), times.waiting.div_duration_f32(length));
+            *demand =
+                demand.with_thread(times.running.div_duration_f32(length), times.waiting.div_duration_f32(length));
         }
     }
     demands
@@ -259,7 +263,8 @@ mod tests {
 
     #[test]
     fn only_a_busy_thread_on_a_full_machine_takes_the_kept_core_and_only_while_it_has_that_to_itself() {
-        let demand = |running, waiting, is_machine_full| Demand { running, waiting, is_machine_full, is_held_back: false };
+        let demand =
+            |running, waiting, is_machine_full| Demand { running, waiting, is_machine_full, is_held_back: false };
         let windows = [(0.1, 0.2, true), (0.6, 0.1, false), (0.5, 0.4, true), (0.7, 0.0, true), (0.5, 0.5, true)];
         let mut policy = Policy::default();
         let is_within = |(running, waiting, is_full)| {
