@@ -16,7 +16,7 @@ MEMBERS = 4
 
 SCHEMA = """
 CREATE TABLE pools (grp text, kind integer, taken integer NOT NULL, returned integer NOT NULL, PRIMARY KEY (grp, kind));
-CREATE TABLE chassis (grp text PRIMARY KEY, taken integer NOT NULL);
+CREATE TABLE chassis (grp text, yard integer, taken integer NOT NULL, PRIMARY KEY (grp, yard));
 CREATE TABLE boxes (port text, grp text, kind integer, number integer, customer bigint NOT NULL, PRIMARY KEY (port, grp, kind, number));
 
 CREATE FUNCTION quote(g text, k integer) RETURNS integer AS $$
@@ -29,7 +29,7 @@ DECLARE
     n integer;
 BEGIN
     UPDATE pools SET taken = taken + 1 WHERE grp = g AND kind = k RETURNING taken INTO n;
-    UPDATE chassis SET taken = taken + 1 WHERE grp = hauler;
+    UPDATE chassis SET taken = taken + 1 WHERE grp = hauler AND yard = 1;
     INSERT INTO boxes VALUES (here, g, k, n, who);
     RETURN n;
 END $$ LANGUAGE plpgsql;
@@ -56,7 +56,7 @@ class Workload:
     def load(self, port: str) -> list[str]:
         own = [group for group, members in self.groups.items() if members[0] == port]
         pools = [f"INSERT INTO pools SELECT '{group}', k, 0, 0 FROM generate_series(0, {KINDS - 1}) AS k" for group in own]
-        return pools + [f"INSERT INTO chassis VALUES ('{group}', 0)" for group in own]
+        return pools + [f"INSERT INTO chassis VALUES ('{group}', 1, 0)" for group in own]
 
     def draw(self, rng: random.Random, port: str) -> Call:
         group, kind = rng.choice(self.groups_of[port]), POPULARITY.draw(rng)
