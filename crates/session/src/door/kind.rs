@@ -10,21 +10,23 @@ use super::line::Line;
 /// Rates are means over about this long.
 pub const MEMORY: Duration = Duration::from_millis(300);
 /// Nothing is held back while it gets through this soon. The stages work in batches, so shorter queues would get less done.
-const STAY_MIN: Duration = Duration::from_millis(40);
+const STAY_MIN: Duration = Duration::from_millis(60);
 const PLACES_MIN: f32 = 2.0;
 /// One quick writer can still be too much for its holders. A limit below one is the share of the beats in which one may be inside.
 const SHARE_MIN: f32 = 0.1;
 /// Each beat in a row that moves the limit the same way moves it further by so much, up to a most. The signs tell of what was let in
 /// ten or twenty beats ago, so a limit that grew quickly from the start would be several times too high before they came.
 const SHRINKING: f32 = 0.01;
-const GROWTH: f32 = 0.002;
+const GROWTH: f32 = 0.003;
 const STEP_MAX: f32 = 0.14;
 /// Smaller limits grow faster, and larger ones more slowly, so that those of a site's nodes come together.
 const USUAL_PLACES: f32 = 16.0;
 /// A crowd's answers come in batches, and tell of what was let in a second ago. So its limit moves far more slowly.
-const CROWD_SHRINKING: f32 = 0.985;
-const CROWD_GROWTH: f32 = 1.01;
+const CROWD_SHRINKING: f32 = 0.975;
+const CROWD_GROWTH: f32 = 1.005;
 const CROWDING_LIFE: Duration = Duration::from_millis(800);
+/// It grows like any other once a whole batch has had no such answer.
+const CROWDING_OVER: Duration = Duration::from_millis(1400);
 /// The limit ends once nobody has had to wait for this long.
 const CALM: Duration = Duration::from_millis(600);
 
@@ -85,8 +87,6 @@ pub struct Kind {
     pub done: Rate,
     /// Above zero if enough of the last answers have said that a crowd of them waits too long for other sites, and when one last did.
     crowding: (f32, Moment),
-    /// Whether that has moved the present limit.
-    has_crowded: bool,
     pub blame: Blame,
     /// The mean, by [`Stage`].
     costs: [Option<f32>; 3],
@@ -193,8 +193,9 @@ impl Kind {
         if blame >= Blame::Crowds || !self.line.is_empty() {
             self.limited_until = now + CALM;
         }
-        self.has_crowded = blame == Blame::Crowds || self.has_crowded && blame < Blame::Crowds && self.has_limit();
+        let has_crowded = self.crowding.1 > Moment(0) && now < self.crowding.1 + CROWDING_OVER;
         self.step = match blame {
+            Blame::None if has_crowded => 0.0,
             Blame::None => {
                 (self.step.max(0.0) + GROWTH * (USUAL_PLACES / self.limit.unwrap_or(USUAL_PLACES)).sqrt()).min(STEP_MAX)
             }
@@ -206,7 +207,7 @@ impl Kind {
         let shrunk = (inside * factor).min(self.limit.unwrap_or(f32::MAX));
         self.limit = match blame {
             _ if now >= self.limited_until => None,
-            Blame::None => self.limit.map(|limit| limit * if self.has_crowded { CROWD_GROWTH } else { factor }),
+            Blame::None => self.limit.map(|limit| limit * if has_crowded { CROWD_GROWTH } else { factor }),
             Blame::Standing => self.limit,
             // Few are inside just after a batch, so it begins with what one second gets done.
             Blame::Crowds => {

@@ -12,7 +12,7 @@ use tidemark_base::Moment;
 /// From the end of one probe to the next. If its task is lost, the next follows after the longer time.
 const INTERVAL: Duration = Duration::from_millis(30);
 const ROUND_MAX: Duration = Duration::from_secs(2);
-const STATEMENTS_AHEAD: u32 = 8;
+const STATEMENTS_AHEAD: u32 = 20;
 const SPELL_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]

@@ -12,7 +12,7 @@ use super::kind::{Blame, Cost, Kind, Rate, Sign, Stage};
 use super::line::{Ticket, Waiter};
 use crate::StatementShape;
 
-const KINDS_MAX: usize = 256;
+const KINDS_MAX: usize = 128;
 /// A place counts for this long at least, and for twice that at most, so that idle blocks keep nobody out.
 const GENERATION: Duration = Duration::from_millis(1500);
 const SIGN_LIFE: Duration = Duration::from_millis(200);
