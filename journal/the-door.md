@@ -1,5 +1,7 @@
 # The door: overload waits before it begins
 
+[One door](one-door.md) has since replaced these rules.
+
 **The problem.** Past its capacity a site refused cheap cancellations at the leader, and let every block in. The blocks then got slow, lost, retried and held the clocks,
 so copies fell over a second behind and other ports got `55T02`. Now new blocks and writes wait at their node while begun work is queueing. [The manual](../docs/overload.md) has the rules.
 

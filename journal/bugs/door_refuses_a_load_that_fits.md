@@ -15,6 +15,6 @@
 
 **Siblings.** Transactions that other threads were running ahead were no queue to the leader, so up to 512 could wait there unseen. They now count once a job takes 40 ms.
 
-**Cost.** In a surge, a transaction that is not held back meets a queue of 40 to 150 ms at the leader. Reads are no longer refused, so a flood of them slows its node for as long as it lasts.
+**Cost.** In a surge, a transaction that is not held back meets a queue of 60 to 200 ms at the leader. Reads are no longer refused, so a flood of them slows its node for as long as it lasts.
 
 **Test.** `crates/simulator/tests/overload`, and `workloads/overload/limits.py` on real nodes, which fails on the earlier build.

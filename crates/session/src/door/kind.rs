@@ -22,9 +22,9 @@ const STEP_MAX: f32 = 0.14;
 /// Smaller limits grow faster, and larger ones more slowly, so that those of a site's nodes come together.
 const USUAL_PLACES: f32 = 16.0;
 /// A crowd's answers come in batches, and tell of what was let in a second ago. So its limit moves far more slowly.
-const CROWD_SHRINKING: f32 = 0.975;
-const CROWD_GROWTH: f32 = 1.005;
-const CROWDING_LIFE: Duration = Duration::from_millis(800);
+const CROWD_SHRINKING: f32 = 0.98;
+const CROWD_GROWTH: f32 = 1.008;
+const CROWDING_LIFE: Duration = Duration::from_millis(500);
 /// It grows like any other once a whole batch has had no such answer.
 const CROWDING_OVER: Duration = Duration::from_millis(1400);
 /// The limit ends once nobody has had to wait for this long.

@@ -20,6 +20,8 @@ const SIGN_LIFE: Duration = Duration::from_millis(200);
 const BLAMED_SHARE: f32 = 0.2;
 /// ...and with them those that ask nearly as much.
 const NEARLY: f32 = 0.75;
+/// But none that asks less than this share of both what the stage does and what the first asks.
+const SLIGHT: f32 = 0.1;
 
 /// A role and a first statement. None stands for all that come while there are too many kinds.
 pub type Key = Option<(Option<u32>, StatementShape)>;
@@ -148,7 +150,19 @@ impl State {
         }
         self.kinds.values_mut().for_each(|kind| kind.move_limit(now));
         self.kinds.retain(|_, kind| kind.is_in_use());
+        if self.kinds.len() >= KINDS_MAX {
+            self.forget_rarest_kind();
+        }
         self.has_beats = self.has_limit();
+    }
+
+    /// So a frequent kind that has come late is soon told apart from the rest.
+    fn forget_rarest_kind(&mut self) {
+        let absent = self.kinds.iter().filter(|(key, kind)| key.is_some() && kind.inside() == 0 && kind.line.is_empty());
+        let rarest = absent.min_by(|(_, first), (_, second)| first.offered.mean.total_cmp(&second.offered.mean));
+        if let Some((&key, _)) = rarest {
+            self.kinds.remove(&key);
+        }
     }
 
     /// How much a kind must ask of the `stage` to be blamed for its queue, if any is to blame.
@@ -162,12 +176,12 @@ impl State {
             let refused: f32 = self.kinds.values().map(|it| (it.offered.mean - it.done.mean).max(0.0)).sum();
             whole = whole.max(self.statements.0.mean - refused);
         }
-        let mut blamed = 0.0;
+        let (slight, mut blamed) = (SLIGHT * shares.first()?.0.min(whole), 0.0);
         let last = shares.into_iter().find(|(_, done)| {
             blamed += done;
             blamed > whole * BLAMED_SHARE
         });
-        last.map(|(offered, _)| offered * NEARLY).filter(|&least| least > 0.0)
+        last.map(|(offered, _)| slight.max(offered * NEARLY)).filter(|&least| least > 0.0)
     }
 
     fn note(&mut self, stage: Stage, is_saturated: bool) {

@@ -64,10 +64,13 @@ fn run(seed: u64) -> Vec<String> {
         Work::Blocks => [40, 120],
         _ => [100, 400],
     };
+    // These are few a second, so it takes longer to count them as exactly.
+    let seconds: u32 = if matches!(work, Work::Blocks | Work::WideWrites) { 10 } else { 4 };
+    let millis = u64::from(seconds) * 1000;
     let rates = sizes.map(|size| {
         let crowds = crowds(work, Demand::Unhindered(size));
         traffic.offer(&crowds, 1000);
-        f64::from(traffic.offer(&crowds, 3000)[0].done) / 3.0
+        f64::from(traffic.offer(&crowds, millis)[0].done) / f64::from(seconds)
     });
     let best = rates[0].max(rates[1]);
     let at = |share: f64| crowds(work, Demand::PerSecond(share * best));
@@ -76,7 +79,7 @@ fn run(seed: u64) -> Vec<String> {
     let fitting = traffic.offer(&at(FITTING), 6000);
     expect_no_errors("at a load that fits", &fitting);
 
-    let [onset, lasting] = [2000, 4000].map(|millis| traffic.offer(&at(surge), millis));
+    let [onset, lasting] = [2000, millis].map(|millis| traffic.offer(&at(surge), millis));
     expect_no_errors("beside the onset of a surge", &onset[1..]);
     expect_no_errors("beside a surge", &lasting[1..]);
 
@@ -88,7 +91,7 @@ fn run(seed: u64) -> Vec<String> {
     if traffic.cluster.has_limit_at_a_door() {
         wrong.push("a limit is left 3 s after a surge".into());
     }
-    let done = f64::from(lasting[0].done) / 4.0 / best;
+    let done = f64::from(lasting[0].done) / f64::from(seconds) / best;
     if done < LEAST_DONE {
         wrong.push(format!("in a surge it does {done:.2} of its best"));
     }
