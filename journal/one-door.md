@@ -9,7 +9,7 @@ for load: the site's door, two sorts of door for a kind, the client threads' she
 
 | question | before | now | why |
 | --- | --- | --- | --- |
-| What is a queue? | 20 ms of work at the leader; most probes 5 ms late. | A stage has not once got to the end of its work in 100 ms. | A limit that ends shorter spells leaves the stage idle. This one cannot, so a load that fits gets through. |
+| What is a queue? | 20 ms of work at the leader; most probes 5 ms late. | A stage has not once got to the end of its work in 100 ms, or 200 for a client thread. | A limit that ends shorter spells leaves the stage idle. This one cannot, so a load that fits gets through. |
 | Who is limited? | Everyone, and wide or slow kinds more. | The kinds that ask the most of that stage, as many as make up a fifth of what it does. | It goes by what is *offered*, so a flood gives way to an ordinary kind that has up to 80% of the site. |
 | What does a kind cost? | Wide or not, for good. | A mean of its units and rows, which a strained leader puts in each answer. For the client threads, its statements after the first. | A refusal costs those threads as much as a single call does. |
 | When is a line refused? | Waits over 0.2 s for a second. | Over 0.4 s for a second in which the backlog has not shrunk. | After a stall the waits are long and falling. |
@@ -23,7 +23,7 @@ We also weighed fair queueing, with one limit and equal shares of it. A flood wo
 stalls of 15 to 30 ms for half of the time, or a host that stops for 50 to 200 ms each second; and a surge of 1.3 to 3 times. The best is measured in the same run, by crowds that pass no door. CI runs 12 seeds, and seven cases beside them.
 
 In two runs of 120 seeds nothing was refused at 80% of the best, no light kind or other port was refused, and no limit was left after 3 s. **Three seeds in each did only 86 to 90% of the best,** all at a hub that is stopped for half of the time.
-The slow kinds were then counted for only 3 and 4 s, and are now for 10. The 120 have not run to their end since that, or since the last change of the table below.
+The slow kinds were then counted for only 3 and 4 s, and are now for 10. The 120 have not run to their end on the last build.
 
 ## What each change gains
 
@@ -35,6 +35,7 @@ One run each. The real machine was shared, and its speed drifted by 40%.
 | A probe goes round until it finds no queue, in place of a vote on late ones. | Simulated blocks, stalls | 87%, with a limit that fell to 2 | 93% |
 | The limit's growth starts at 0.2% a beat, not 2%. | Real, one core | It overshot tenfold; 62 and 63% of the best | 90 and 103% |
 | Jobs that run ahead count as a queue. | Real, one core | A light write's p50 in a surge: 65 to 151 ms | 19 to 22 |
+| A client thread's spell is 200 ms, not 100. | Simulated blocks, stalls, the three worst seeds | 91 to 94% | 94 to 97%; with 20 statements ahead in place of 8 it was 89 to 94% |
 | Places count for 3 s at most, as they did before. | Simulated, 240 idle blocks | 70% of the best | over 90% |
 | A limit may be a share of one place, and a flood is 2,000 rows and not 4,000. | Simulated, a holder's bookings refused | 658; 364 with the first alone | none |
 | The sign of a crowd that waits for other ports stays. | `wide` at 24,000 on 26 cores | 12,049 of `55T02` | 62 to 2,632 |

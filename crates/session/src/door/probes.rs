@@ -12,8 +12,8 @@ use tidemark_base::Moment;
 /// From the end of one probe to the next. If its task is lost, the next follows after the longer time.
 const INTERVAL: Duration = Duration::from_millis(30);
 const ROUND_MAX: Duration = Duration::from_secs(2);
-const STATEMENTS_AHEAD: u32 = 20;
-const SPELL_MAX: Duration = Duration::from_millis(100);
+const STATEMENTS_AHEAD: u32 = 8;
+const SPELL_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Probes {

@@ -158,7 +158,8 @@ impl State {
 
     /// So a frequent kind that has come late is soon told apart from the rest.
     fn forget_rarest_kind(&mut self) {
-        let absent = self.kinds.iter().filter(|(key, kind)| key.is_some() && kind.inside() == 0 && kind.line.is_empty());
+        let absent =
+            self.kinds.iter().filter(|(key, kind)| key.is_some() && kind.inside() == 0 && kind.line.is_empty());
         let rarest = absent.min_by(|(_, first), (_, second)| first.offered.mean.total_cmp(&second.offered.mean));
         if let Some((&key, _)) = rarest {
             self.kinds.remove(&key);
