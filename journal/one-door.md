@@ -23,7 +23,7 @@ We also weighed fair queueing, with one limit and equal shares of it. A flood wo
 stalls of 15 to 30 ms for half of the time, or a host that stops for 50 to 200 ms each second; and a surge of 1.3 to 3 times. The best is measured in the same run, by crowds that pass no door. CI runs 12 seeds, and seven cases beside them.
 
 In two runs of 120 seeds nothing was refused at 80% of the best, no light kind or other port was refused, and no limit was left after 3 s. **Three seeds in each did only 86 to 90% of the best,** all at a hub that is stopped for half of the time.
-The slow kinds were then counted for only 3 and 4 s, and are now for 10. The 120 have not run to their end on the last build.
+The slow kinds were then counted for only 3 and 4 s, and are now for 10. **On the last build 117 of the 120 pass,** so the long form fails. All three have such a hub: seed 64 does 87% of its best, 66 has a limit left after 3 s, and 101 refuses 46 blocks over a second after its surge.
 
 ## What each change gains
 
