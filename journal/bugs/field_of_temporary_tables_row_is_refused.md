@@ -12,6 +12,7 @@ and is found by name as the statement runs. No type is kept.
 **Siblings.** `(row).*`, an outer join's missing row, and two such tables in one statement.
 
 **Left.** A field is still refused if two such tables give its name different types. So are `(row).*` and `unnest` in `FROM` beside a second such table.
+All are refused [beside a `record` from elsewhere](fields_of_other_row_are_cut_to_temporary_table.md).
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ It comes before the format, so a run that is cut short needs no record: the next
 
 Rows that break a constraint are listed, and do not stop the upgrade. Only their owner can say which is right.
 
-**Left.** A site in `--without` is not mended. A CHECK that uses the clock or a user's function is not tried, since a row may rightly break it by now.
+**Left.** A site in `--without` is not mended. A CHECK that uses the clock, the time zone, a setting or a user's function is not tried, since a row may rightly break it by now.
 Nor is a table whose only tie to a type is a cast in a CHECK, or a parent that the child's site does not hold. Values that were stored wrongly cannot be found.
 
 **Cost.** The command needs the client ports, and reads those tables and their indexes once, 1,024 rows at a step.

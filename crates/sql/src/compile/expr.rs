@@ -30,7 +30,8 @@ impl Compiler<'_> {
             self.bind(|| Binding::Place(place));
             return Ok(Typed::new(Expr::Slot(slot), of));
         }
-        self.deeper(1, |compiler| compiler.any_expr(written))
+        let records = self.records.count;
+        self.deeper(1, |compiler| compiler.any_expr(written)).inspect(|it| self.note_records(written, it.of, records))
     }
 
     /// An expression whose context gives it no type.

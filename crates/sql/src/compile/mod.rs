@@ -150,8 +150,7 @@ struct Compiler<'run> {
     aliased_rows: Vec<(Slot, Vec<String>)>,
     /// The first slot of each row of a view, and the places and names of the columns that are newer than the view which reads it.
     view_rows: Vec<(Slot, Vec<(usize, String)>)>,
-    /// Those of the temporary tables whose whole rows have come up, which have no type that could tell their fields.
-    untyped_shapes: Vec<tidemark_value::Shape>,
+    records: row_value::Records,
     /// Each column that `USING` computes, and the slots that it is made from.
     merged_columns: Vec<(Slot, Vec<Slot>)>,
     /// The slots of the system tables' columns that PostgreSQL computes at each fetch.
@@ -357,7 +356,7 @@ impl<'run> Compiler<'run> {
             nullable_rows: vec![],
             aliased_rows: vec![],
             view_rows: vec![],
-            untyped_shapes: vec![],
+            records: Default::default(),
             merged_columns: vec![],
             computed_columns: vec![],
             tables_read: vec![],

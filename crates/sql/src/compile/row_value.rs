@@ -19,7 +19,47 @@ const WRITTEN_ROWS_MAX: usize = 10_000;
 /// Makes something of a row's fields. The type is that of a table, if they are all of its columns.
 pub type Build<'run> = fn(&mut Compiler<'run>, Vec<(String, Typed)>, Option<Type>) -> Result<Typed>;
 
+/// Where the values of type `record` that have come up are from. Their fields are known only if all are rows of temporary tables.
+#[derive(Default)]
+pub struct Records {
+    /// Those of the temporary tables whose whole rows have come up.
+    shapes: Vec<Shape>,
+    has_others: bool,
+    /// How many expressions have given one.
+    pub count: usize,
+}
+
+impl Records {
+    /// For a value that may be a `record` of any shape.
+    pub fn note_other(&mut self, of: Type) {
+        self.has_others |= has_records(of);
+    }
+
+    /// All that a `record` can have, if that is known.
+    fn known_shapes(&self) -> &[Shape] {
+        if self.has_others { &[] } else { &self.shapes }
+    }
+}
+
+fn has_records(of: Type) -> bool {
+    of.element().unwrap_or(of) == Type::record()
+}
+
 impl<'run> Compiler<'run> {
+    /// A built-in can only pass on a `record` that it was given. `earlier` is the [`Records::count`] from before the expression.
+    pub fn note_records(&mut self, written: &Written, of: Type, earlier: usize) {
+        if !has_records(of) {
+            return;
+        }
+        self.records.has_others |= match written {
+            // A column was seen where it was computed.
+            Written::Name(_) | Written::Collated(_) | Written::Star(_) => false,
+            Written::Call(_) if !self.unit.callees.is_empty() => true,
+            _ => self.records.count == earlier,
+        };
+        self.records.count += 1;
+    }
+
     /// `ROW(...)`.
     pub fn written_row(&mut self, fields: &[Written], build: Build<'run>) -> Result<Typed> {
         let (names, fields) = ((1..).map(|number| format!("f{number}")), self.without_stars(fields)?);
@@ -109,6 +149,7 @@ impl<'run> Compiler<'run> {
             values.push(typed.expr);
         }
         let of = of.unwrap_or(Type::record());
+        self.records.note_other(of);
         let row = row_of(of, &of.shape().cloned().unwrap_or_else(|| Arc::new(shape)), values);
         Ok(Typed::new(self.fold(row)?, of))
     }
@@ -139,9 +180,12 @@ impl<'run> Compiler<'run> {
         };
         // The row of a table or a view is whatever its columns are now.
         [level, place].into_iter().for_each(|at| self.bind(|| Binding::Place(at)));
+        let had_others = self.records.has_others;
         let (row, values) = if is_named { self.unbound(row) } else { row(self) }?;
-        let new_shape = known_shape(&row).filter(|shape| is_temporary && !self.untyped_shapes.contains(shape));
-        self.untyped_shapes.extend(new_shape);
+        if let Some(shape) = known_shape(&row).filter(|_| is_temporary) {
+            self.records.has_others = had_others;
+            self.records.shapes.extend((!self.records.shapes.contains(&shape)).then_some(shape));
+        }
         // A row that an outer join did not find is NULL, unlike a row of NULLs.
         let signs = match nullable {
             None => return Ok(Some(row)),
@@ -209,9 +253,9 @@ impl<'run> Compiler<'run> {
         Ok(Typed { expr: self.fold(field_of(row.expr, row.of, at, of))?, of, modifier })
     }
 
-    /// A `record` is taken for the row of a temporary table that has come up, and that is checked as it runs.
+    /// Its type must be the same in all the rows that it may be of. Its place is found as it runs.
     fn untyped_field(&mut self, row: Typed, name: &str) -> Result<Typed> {
-        let mut fields = self.untyped_shapes.iter().flat_map(|shape| shape.iter()).filter(|field| field.name == name);
+        let mut fields = self.records.known_shapes().iter().flat_map(|shape| shape.iter()).filter(|field| field.name == name);
         let first = fields.next().filter(|first| row.of == Type::record() && fields.all(|other| other == *first));
         let field = first.ok_or_else(|| no_fields(row.of))?.clone();
         let (of, modifier, model) = (field.of, field.modifier, Record::of_nulls(&Arc::new(vec![field])));
@@ -224,7 +268,7 @@ impl<'run> Compiler<'run> {
 
     /// That of a `record`, if only one can be meant.
     fn untyped_shape(&self, of: Type) -> Option<Shape> {
-        if let [only] = &self.untyped_shapes[..] { (of == Type::record()).then(|| only.clone()) } else { None }
+        if let [only] = self.records.known_shapes() { (of == Type::record()).then(|| only.clone()) } else { None }
     }
 
     /// The names that `(row).*` stands for.
@@ -241,6 +285,9 @@ impl<'run> Compiler<'run> {
         columns: Vec<Column>,
         defined: &[(String, TypeName)],
     ) -> Result<(Generator, Vec<Column>)> {
+        if !matches!(generator, Generator::Unnest) {
+            columns.iter().filter(|_| defined.is_empty()).for_each(|column| self.records.note_other(column.of));
+        }
         if self.has_found_procedure() {
             return Ok((generator, columns));
         }
@@ -267,6 +314,7 @@ impl<'run> Compiler<'run> {
                     .extend(shape.iter().map(|it| Column { modifier: it.modifier, ..Column::new(&it.name, it.of) })),
                 None => spread.push(column),
             }
+            shape.iter().flat_map(|shape| shape.iter()).for_each(|field| self.records.note_other(field.of));
             shapes.push(shape.cloned());
         }
         Ok((Generator::Spread(Box::new(generator), shapes), spread))

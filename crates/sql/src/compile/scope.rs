@@ -166,7 +166,8 @@ impl Compiler<'_> {
                 Err(ambiguous(name).with_detail("It could refer to either a PL/pgSQL variable or a table column."))
             }
             (Some(path), _) => Ok(self.column(path)),
-            (None, Some(variable)) => variable.inspect(|_| {
+            (None, Some(variable)) => variable.inspect(|typed| {
+                self.records.note_other(typed.of);
                 self.note_record(name);
                 self.bind_field(name);
             }),

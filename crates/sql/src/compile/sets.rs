@@ -71,6 +71,7 @@ impl Compiler<'_> {
         }
         self.scope().sets.has_whole_rows = true;
         self.scope().sets.require_no_padded_row()?;
+        self.records.note_other(Type::record());
         Ok(Typed::new(row_of(Type::record(), &shape_of(&row.columns), row.slots().map(Expr::Slot)), Type::record()))
     }
 

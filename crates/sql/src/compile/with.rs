@@ -117,6 +117,8 @@ impl Compiler<'_> {
             State::Stepping { working, columns, uses, visible } if *uses == 0 && now_visible >= *visible => {
                 *uses += 1;
                 self.references.push(*working);
+                // The step that makes its later rows has not been seen yet.
+                columns.iter().for_each(|column| self.records.note_other(column.of));
                 return Ok((Source::Working(*working), columns.clone()));
             }
             State::Compiling if union_of(query).is_none() && is_sorted_or_limited(query) => {

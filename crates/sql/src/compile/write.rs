@@ -100,7 +100,7 @@ pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> R
         row,
         columns,
         is_steady,
-        is_lasting: is_steady && !compiler.unit.reads_clock,
+        is_lasting: is_steady && !compiler.unit.reads_clock && !compiler.unit.reads_local_state(),
         assumes: compiler.unit.assumes,
         dependencies: compiler.catalog.dependencies,
         frame_slots: compiler.unit.frame_slots,

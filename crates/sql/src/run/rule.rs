@@ -61,7 +61,9 @@ impl Machine<'_> {
             let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
             let mut machine = Machine::new(&plan, self.context, self.access, &memory);
             for (key, stored) in rows.iter().filter(|_| compiled.is_lasting) {
-                if !machine.obeys(&compiled, table, key, stored)? {
+                // The row has passed it in its writer's zone, which nobody knows now.
+                let uses = Zone::uses();
+                if !machine.obeys(&compiled, table, key, stored)? && Zone::uses() == uses {
                     let row = table.describe_key(&machine.slots[compiled.row..]);
                     breaches.push(format!("{}: {row} breaks {predicate}", table.name));
                 }
