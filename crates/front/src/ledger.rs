@@ -68,7 +68,7 @@ fn audit_before_commit(
     executed: Option<&str>,
 ) {
     let what = if is_change { CHANGE } else { LARGE_WRITE };
-    let statement = outline::for_log(&statement.text);
+    let statement = outline::for_audit(&statement.text);
     tracing::info!(target: AUDIT, user, process_id, from_site, outcome = "may commit", rows_in_transaction, statement, executed, "{what}");
 }
 
@@ -149,7 +149,7 @@ impl Ledger {
             };
             let (rows, rows_in_transaction) = ((rows_written > 0).then_some(rows_written), open.rows_written);
             let rows_in_transaction = (before > 0).then_some(rows_in_transaction);
-            let (position, statement) = (position.map(tracing::field::display), outline::for_log(&statement.text));
+            let (position, statement) = (position.map(tracing::field::display), outline::for_audit(&statement.text));
             log!(
                 AUDIT,
                 by,

@@ -43,6 +43,8 @@ pub struct Description {
     pub local_times: LocalTimes,
     /// The tables in its own `FROM` clauses and those of its views, each with the serial behind its OID.
     pub tables: BTreeSet<(String, u32)>,
+    /// The serials of those that no `WHERE false` keeps it from reading. PostgreSQL does not open the others.
+    pub opened_tables: Vec<u32>,
     /// For `COPY FROM`: the column that each parameter fills.
     pub copied_columns: Vec<String>,
     /// And all that its table has.

@@ -15,6 +15,8 @@ const READ_BYTES_MAX: usize = 16 << 10;
 const LOGGED_BYTES_MAX: usize = 4096;
 const EXECUTED_BYTES_MAX: usize = 32 << 10;
 const HIDDEN: &str = "<hidden>";
+/// Words that may stand before a bracket, and that no function can be called without quotes.
+const NO_FUNCTIONS: &str = "all and any as char check decimal default exists from in not numeric on or select unique using values varchar where";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Token {
@@ -82,18 +84,30 @@ pub fn function_called(text: &str) -> Option<String> {
     })
 }
 
-/// One statement on one line, with its constants, but for a role's password. Comments go, so that none can push the rest out.
+/// [`for_audit`], but a query or a write keeps the arguments of its functions, which cannot set a role's password.
 pub fn for_log(text: &str) -> String {
-    let word = |at: usize| tokens(text).nth(at).map_or(String::new(), |(_, range)| text[range].to_ascii_lowercase());
-    if word(0) == "do" {
-        let constants = tokens(text).filter(|(token, _)| *token == Token::Constant).map(|(_, range)| &text[range]);
-        let body = unquoted(constants.max_by_key(|it| it.len()).unwrap_or_default());
-        if may_give_password(&body) {
-            let mut shown = "DO".to_owned();
-            show_without_constants(&body, true, &mut shown);
-            return shown;
-        }
+    let first = tokens(text).next().map_or("", |(_, range)| &text[range]);
+    let may_define = ["do", "call", "create", "alter"].iter().any(|it| it.eq_ignore_ascii_case(first));
+    if may_define { for_audit(text) } else { with_constants(text) }
+}
+
+/// One statement on one line. Comments go, so that none can push the rest out.
+///
+/// No text tells what the code that it runs does with a constant, and a run may fail before it would. So a block, which may fire
+/// any trigger, and a statement that may call any function, are shown without theirs.
+pub fn for_audit(text: &str) -> String {
+    let is_block = tokens(text).next().is_some_and(|(_, range)| text[range].eq_ignore_ascii_case("do"));
+    if !is_block && !may_call_function(text) {
+        return with_constants(text);
     }
+    let mut shown = String::new();
+    show_without_constants(text, 0, &mut shown);
+    shown
+}
+
+/// But for a role's password.
+fn with_constants(text: &str) -> String {
+    let word = |at: usize| tokens(text).nth(at).map_or(String::new(), |(_, range)| text[range].to_ascii_lowercase());
     let is_of_role = matches!(&*word(0), "create" | "alter") && matches!(&*word(1), "role" | "user" | "group");
     let (mut shown, mut end, mut is_after_password) = (String::new(), 0, false);
     for (token, range) in tokens(text) {
@@ -119,7 +133,7 @@ pub fn for_log(text: &str) -> String {
     if is_of_role { shown } else { without_password(shown) }
 }
 
-/// Adds a `statement`, as [`for_log`] gives it, to the list of those that a block has run.
+/// Adds a `statement`, as [`for_audit`] gives it, to the list of those that a block has run.
 pub(crate) fn add_executed(statement: &str, list: &mut String) {
     if list.len() < EXECUTED_BYTES_MAX {
         let separator = if list.is_empty() { "" } else { "; " };
@@ -128,51 +142,70 @@ pub(crate) fn add_executed(statement: &str, list: &mut String) {
     }
 }
 
-/// Whether a block has the word, or may run code that has it. Its run cannot tell, since that may fail or take another branch.
-fn may_give_password(body: &str) -> bool {
-    let is_builtin = |name: &str| tidemark_value::is_function(name) || tidemark_value::is_aggregate(name);
-    let (mut may_name_function, mut is_qualified) = (false, false);
-    let mut runs_code = tokens(body).map(|(token, range)| {
-        let word = body[range].to_ascii_lowercase();
-        let runs_code = matches!(&*word, "call" | "execute") || word == "(" && may_name_function;
-        let is_known =
-            !is_qualified && (is_builtin(&word) || matches!(&*word, "if" | "elsif" | "while") || is_reserved(&word));
-        (may_name_function, is_qualified) =
-            (token == Token::QuotedName || token == Token::Word && !is_known, word == ".");
-        runs_code
-    });
-    body.to_ascii_lowercase().contains("password") || runs_code.any(|it| it)
+/// Whether it has a bracket that is not known to be anything else.
+fn may_call_function(text: &str) -> bool {
+    let (mut before, mut last) = ("", (Token::Symbol, ""));
+    tokens(text).any(|(token, range)| {
+        let is_among = |word: &str, words: &str| words.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+        let is_call = &text[range.clone()] == "("
+            && last.0 != Token::Symbol
+            && (before == "." || !is_among(last.1, NO_FUNCTIONS))
+            && !is_among(before, "table into references");
+        (before, last) = (last.1, (token, &text[range]));
+        is_call
+    })
 }
 
-fn is_reserved(word: &str) -> bool {
-    word.bytes().all(|byte| byte.is_ascii_lowercase()) && quoted(word) != word
-}
-
-/// Near enough for a log. Anything but a string is empty.
-fn unquoted(constant: &str) -> String {
+/// What a string holds, if that is sure. An escape that was read wrongly could turn a constant inside it into words.
+fn unquoted(constant: &str) -> Option<String> {
     if let Some((tag, rest)) = constant.strip_prefix('$').and_then(|rest| rest.split_once('$')) {
-        return rest.strip_suffix(&format!("${tag}$")).unwrap_or(rest).to_owned();
+        return rest.strip_suffix(&format!("${tag}$")).map(str::to_owned);
     }
-    let Some((prefix, rest)) = constant.split_once('\'') else { return String::new() };
-    let rest = rest.strip_suffix('\'').unwrap_or(rest).replace("''", "'");
-    if prefix.is_empty() { rest } else { rest.replace("\\'", "'").replace("\\n", "\n") }
+    let (prefix, rest) = constant.split_once('\'')?;
+    let (mut letters, mut held) = (rest.strip_suffix('\'')?.chars(), String::new());
+    while let Some(letter) = letters.next() {
+        held.push(match letter {
+            '\'' => letters.next().filter(|&next| next == '\'')?,
+            '\\' if !prefix.is_empty() => match letters.next()? {
+                'n' => '\n',
+                't' => '\t',
+                same @ ('\'' | '\\') => same,
+                _ => return None,
+            },
+            other => other,
+        });
+    }
+    Some(held)
 }
 
-/// Any constant of such a block may become a password, so all are hidden. Its statements stay, and so do those in the text of an `EXECUTE`.
-fn show_without_constants(body: &str, is_outermost: bool, shown: &mut String) {
-    let (mut is_after_password, mut is_after_execute) = (false, false);
-    for (token, range) in tokens(body) {
+/// The body of a block or a function is shown in the same way, and so is the start of the text of an `EXECUTE` in it.
+fn show_without_constants(text: &str, depth: usize, shown: &mut String) {
+    let (mut end, mut is_after_password, mut is_at_code, mut is_format) = (0, false, false, false);
+    for (token, range) in tokens(text) {
         let Some(room @ 1..) = LOGGED_BYTES_MAX.checked_sub(shown.len()) else { return shown.push_str("...") };
-        if token == Token::Constant && is_after_execute && is_outermost {
-            show_without_constants(&unquoted(&body[range]), false, shown);
-            is_after_execute = false;
+        let (has_gap, written) = (end == 0 || end < range.start, &text[range.clone()]);
+        end = range.end;
+        if let Some(code) = (token == Token::Constant && is_at_code).then(|| unquoted(written)).flatten() {
+            // What any other directive of `format` puts in may open a string.
+            let is_loose = |&(at, _): &(usize, &str)| is_format && !code[at + 1..].starts_with(['I', 'L']);
+            let known = code.match_indices('%').find(is_loose).map_or(code.len(), |(at, _)| at + 1);
+            show_without_constants(&code[..known], depth + 1, shown);
+            is_at_code = false;
             continue;
         }
-        let written = if token == Token::Constant || is_after_password { HIDDEN } else { &body[range] };
+        let written = if token == Token::Constant || is_after_password { HIDDEN } else { written };
         let is = |word: &str| written.eq_ignore_ascii_case(word);
-        (is_after_password, is_after_execute) =
-            (is("password"), is("execute") || is_after_execute && (is("format") || is("(")));
-        shown.extend([" ", &written[..written.ceil_char_boundary(room)]]);
+        is_format = is("format") || is_format && is("(");
+        is_after_password = is("password");
+        is_at_code = match depth {
+            0 => is("do") || is("as") || is_at_code && (is("language") || is("plpgsql")),
+            1 => is("execute") || is_at_code && (is("format") || is("(")),
+            _ => false,
+        };
+        shown.extend([
+            if has_gap && !shown.is_empty() { " " } else { "" },
+            &written[..written.ceil_char_boundary(room)],
+        ]);
     }
 }
 
@@ -283,17 +316,39 @@ mod tests {
     }
 
     #[test]
-    fn a_block_keeps_its_constants_unless_it_may_run_other_code() {
-        for step in [
+    fn what_may_run_other_code_is_shown_without_its_constants() {
+        let steps = [
             "n := add('secret')",
-            "SELECT s.lower('secret') INTO n",
-            "IF \"Add\" ('secret') THEN",
+            "SELECT lower('secret') INTO n",
+            "INSERT INTO logins VALUES ('secret')",
             "EXECUTE 'CALL ' || 'p(''secret'')'",
-        ] {
-            assert!(!for_log(&format!("DO $$ BEGIN {step}; END $$")).contains("secret"), "{step}");
+            "EXECUTE E'CALL p(\\047secret\\047)'",
+            "EXECUTE format('CALL p(%ssecret%s)', quote, quote)",
+        ];
+        let others = [
+            "CREATE TABLE made AS SELECT pw('secret')",
+            "CREATE TABLE made AS SELECT lower(a) FROM (VALUES ('secret')) given",
+            "CREATE TABLE made AS SELECT own.values('secret')",
+            "ALTER TABLE t ADD c text DEFAULT \"values\"('secret')",
+            "CREATE PROCEDURE p() AS $$ BEGIN CALL pw('secret'); END $$ LANGUAGE plpgsql",
+            "CALL pw('secret')",
+            r"DO E'BEGIN PERFORM pw\x28''secret''); END'",
+            r"DO E'BEGIN PERFORM pw(\x27secret\x27); END'",
+            r"DO U&'BEGIN PERFORM pw(\0027secret\0027); END'",
+            "DO 'BEGIN PERFORM pw('''\n'secret and a longer second part''); END'",
+        ];
+        for text in steps.map(|step| format!("DO $$ BEGIN {step}; END $$")).into_iter().chain(others.map(Into::into)) {
+            assert!(![for_log(&text), for_audit(&text)].concat().contains("secret"), "{text}");
         }
-        let block = "DO $$ BEGIN PERFORM 1; IF (true) THEN DELETE FROM t WHERE lower(a) IN ('b'); END IF; END $$";
-        assert_eq!(for_log(block), block);
+        assert_eq!(for_audit("DELETE FROM t WHERE a = pw('secret')"), "DELETE FROM t WHERE a = pw(<hidden>)");
+        assert_eq!(
+            for_audit("DO LANGUAGE plpgsql E'BEGIN\\nDROP USER a; END'"),
+            "DO LANGUAGE plpgsql BEGIN DROP USER a; END"
+        );
+        for text in ["DELETE FROM t WHERE a IN ('b')", "CREATE TABLE t (a varchar(9) DEFAULT 'b' CHECK (a > 'a'))"] {
+            assert_eq!(for_audit(text), text);
+        }
+        assert_eq!(for_log("SELECT book('A', 1)"), "SELECT book('A', 1)");
     }
 
     #[test]

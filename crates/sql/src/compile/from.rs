@@ -101,6 +101,7 @@ impl Compiler<'_> {
                 let relation = self.table_relation(&table, None)?;
                 self.tables_read.push((relation.first, table.id));
                 self.table_names.insert((table.name.clone(), table.oid_serial()));
+                self.opened_tables.push(table.oid_serial());
                 (Source::Table(self.scan(table, relation.first)), relation)
             }
             tree::Source::Function { name, arguments, named, defined, ordinality } => {

@@ -41,11 +41,14 @@ pub fn implies(terms: &[&Expr], formulas: &Formulas, row: Slot) -> bool {
 
 /// The same for the `WHERE` of an `ON CONFLICT`. One that is never true would imply anything, but names only an index that is like it.
 pub fn names(condition: Option<&Expr>, formulas: &Formulas, row: Slot) -> bool {
-    let is_never_true = |expr: &Expr| Claim::that(expr, true).is_never_true();
     match condition {
         Some(condition) if is_never_true(condition) => formulas.predicate.as_ref().is_none_or(is_never_true),
         _ => implies(&Vec::from_iter(condition), formulas, row),
     }
+}
+
+pub fn is_never_true(condition: &Expr) -> bool {
+    Claim::that(condition, true).is_never_true()
 }
 
 impl<'expr> Claim<'expr> {

@@ -158,6 +158,8 @@ struct Compiler<'run> {
     /// Every table in a `FROM` so far, with the first slot of its row.
     tables_read: Vec<(Slot, TableId)>,
     table_names: BTreeSet<(String, u32)>,
+    /// See [`Description::opened_tables`].
+    opened_tables: Vec<u32>,
     /// The first slot of each row that a scan fills, by the slot of its owner column.
     rows_by_owner: BTreeMap<Slot, Slot>,
     outlines: reach::Outlines,
@@ -321,7 +323,8 @@ fn whole_statement(
         let message = format!("could not determine data type of parameter ${}", index + 1);
         return Err(fail(sqlstate::INDETERMINATE_DATATYPE, message).into());
     }
-    let tables = std::mem::take(&mut compiler.table_names);
+    let (tables, opened_tables) =
+        (std::mem::take(&mut compiler.table_names), std::mem::take(&mut compiler.opened_tables));
     // PostgreSQL reads the body of a DO at each run.
     let local_times =
         if let Action::Do(_) = action { Default::default() } else { std::mem::take(&mut compiler.local_times) };
@@ -332,6 +335,7 @@ fn whole_statement(
         parameters,
         columns,
         tables,
+        opened_tables,
         copied_columns,
         table_columns,
         local_times,
@@ -361,6 +365,7 @@ impl<'run> Compiler<'run> {
             computed_columns: vec![],
             tables_read: vec![],
             table_names: BTreeSet::new(),
+            opened_tables: vec![],
             rows_by_owner: BTreeMap::new(),
             outlines: reach::Outlines::default(),
             tables_locked: None,

@@ -255,7 +255,8 @@ impl<'run> Compiler<'run> {
 
     /// Its type must be the same in all the rows that it may be of. Its place is found as it runs.
     fn untyped_field(&mut self, row: Typed, name: &str) -> Result<Typed> {
-        let mut fields = self.records.known_shapes().iter().flat_map(|shape| shape.iter()).filter(|field| field.name == name);
+        let mut fields =
+            self.records.known_shapes().iter().flat_map(|shape| shape.iter()).filter(|field| field.name == name);
         let first = fields.next().filter(|first| row.of == Type::record() && fields.all(|other| other == *first));
         let field = first.ok_or_else(|| no_fields(row.of))?.clone();
         let (of, modifier, model) = (field.of, field.modifier, Record::of_nulls(&Arc::new(vec![field])));

@@ -3,6 +3,7 @@
 use tidemark_value::Type;
 
 use super::aggregate::require_order;
+use super::implication::is_never_true;
 use super::output::{Item, Output};
 use super::outside::Outside;
 use super::planner::move_having;
@@ -85,11 +86,14 @@ impl Compiler<'_> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
         let (first_mark, volatile_calls) = (self.outlines.mark(), self.volatile_calls);
         let (limit, offset) = (self.row_count(&written.limit, "LIMIT")?, self.row_count(&written.offset, "OFFSET")?);
-        let first_slot = self.allocate(0);
+        let (first_slot, opened_before) = (self.allocate(0), self.opened_tables.len());
         let (sources, claimed) = self.claimed_sources(written)?;
 
         let slots = first_slot..self.allocate(0);
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
+        if self.opened_tables.len() > opened_before && filter.as_ref().is_some_and(is_never_true) {
+            self.opened_tables.truncate(opened_before);
+        }
         let marks = [first_mark, self.outlines.mark()];
         self.scope().windows.define(&written.windows)?;
         let spread = if outside.spreads_rows { self.spread_rows(&written.items)? } else { None };

@@ -7,7 +7,7 @@
 //!   the statement edits it until it means the same again, or drops it for `CASCADE`, or is refused.
 
 use crate::catalog::IndexForm;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -148,34 +148,24 @@ pub fn pin(
     own_schemas.retain(|schema| schema != PUBLIC && !schema.contains('.'));
     // The usual schemas are written only if they must be.
     for schemas in [own_schemas, vec![PUBLIC.to_owned()], vec!["pg_catalog".to_owned()]] {
-        if meaning(&source, setting, to, catalog.access)? == wanted {
-            return Ok(source);
-        }
-        let words = words(&source)?;
-        for (at, (range, word)) in words.iter().enumerate().rev() {
-            let is_dot = |at: usize| words.get(at).is_some_and(|(_, word)| *word == Word::Dot);
-            let name = match word {
-                Word::Name(name) if !is_dot(at.wrapping_sub(1)) && !is_dot(at + 1) => name.clone(),
-                Word::String(text) if let Ok(name) = parse_name(text) => name.name,
-                _ => continue,
-            };
+        // Each try compiles the whole text, so names that stand in like places are first tried together.
+        for is_grouped in [true, false].into_iter().filter(|_| !schemas.is_empty()) {
+            if meaning(&source, setting, to, catalog.access)? == wanted {
+                return Ok(source);
+            }
             for schema in &schemas {
-                let full = full_name(schema, &name);
-                let is_builtin = schema == "pg_catalog" && super::function::is_builtin(&name);
-                if !is_builtin
-                    && !catalog.is_taken(&full)?
-                    && catalog.functions(&full)?.is_empty()
-                    && catalog.stored_type(&full)?.is_none()
-                {
-                    continue;
+                let (groups, mut kept) = (qualifications(&source, schema, is_grouped, catalog)?, Vec::new());
+                let mut left = vec![&groups[..]];
+                while let Some(some) = left.pop().filter(|some| !some.is_empty()) {
+                    let mut tried = Vec::from_iter(kept.iter().copied().chain(some.iter().flatten()));
+                    tried.sort_by_key(|(range, _)| range.start);
+                    if meaning(&edited(&source, tried.iter().copied()), setting, from, catalog.access)? == wanted {
+                        kept = tried;
+                    } else if some.len() > 1 {
+                        left.extend(<[_; 2]>::from(some.split_at(some.len() / 2)));
+                    }
                 }
-                let written = format!("{}.{}", quoted(schema), quoted(&name));
-                let written = if matches!(word, Word::String(_)) { literal(&written) } else { written };
-                let tried = edited(&source, [&(range.clone(), written)]);
-                if meaning(&tried, setting, from, catalog.access)? == wanted {
-                    source = tried;
-                    break;
-                }
+                source = edited(&source, kept);
             }
         }
     }
@@ -183,6 +173,33 @@ pub fn pin(
         return Ok(source);
     }
     Err(unsupported("this use of the search path in a stored expression", "Write the schema before each name.").into())
+}
+
+/// The edits that put `schema` before each name that it has. A group has those of one name after one word, or else only one.
+fn qualifications(source: &str, schema: &str, is_grouped: bool, catalog: &mut Catalog) -> Result<Vec<Vec<Edit>>> {
+    let (words, mut groups) = (words(source)?, BTreeMap::<_, Vec<Edit>>::new());
+    for (at, (range, word)) in words.iter().enumerate() {
+        let is_dot = |at: usize| words.get(at).is_some_and(|(_, word)| *word == Word::Dot);
+        let name = match word {
+            Word::Name(name) if !is_dot(at.wrapping_sub(1)) && !is_dot(at + 1) => name.clone(),
+            Word::String(text) if let Ok(name) = parse_name(text) => name.name,
+            _ => continue,
+        };
+        let full = full_name(schema, &name);
+        let is_builtin = schema == "pg_catalog" && super::function::is_builtin(&name);
+        if !is_builtin
+            && !catalog.is_taken(&full)?
+            && catalog.functions(&full)?.is_empty()
+            && catalog.stored_type(&full)?.is_none()
+        {
+            continue;
+        }
+        let written = format!("{}.{}", quoted(schema), quoted(&name));
+        let written = if matches!(word, Word::String(_)) { literal(&written) } else { written };
+        let before = source[..range.start].split_whitespace().next_back();
+        groups.entry(((!is_grouped).then_some(at), before, name)).or_default().push((range.clone(), written));
+    }
+    Ok(groups.into_values().collect())
 }
 
 /// A default or a check that this statement has given `table`, as that is to store it. One from a backup is stored as it was.

@@ -75,8 +75,10 @@ impl<'run> Machine<'run> {
     pub fn reading<T>(&mut self, query: Option<&Arc<Plan>>, run: impl FnOnce(&mut Self) -> T) -> T {
         let Some(query) = query.filter(|_| self.may_define()) else { return run(self) };
         let SessionFacts { tables_in_use: names, cursor_tables: tables, .. } = &mut self.context.session;
-        let all_names = names.iter().chain(query.description.tables.iter().map(|(name, _)| name)).cloned().collect();
-        let all_tables = tables.iter().chain(&query.description.tables).cloned().collect();
+        let opened =
+            query.description.tables.iter().filter(|(_, serial)| query.description.opened_tables.contains(serial));
+        let all_names = names.iter().chain(opened.clone().map(|(name, _)| name)).cloned().collect();
+        let all_tables = tables.iter().chain(opened).cloned().collect();
         let outer = (std::mem::replace(names, all_names), std::mem::replace(tables, all_tables));
         let outcome = run(self);
         (self.context.session.tables_in_use, self.context.session.cursor_tables) = outer;
@@ -148,7 +150,7 @@ impl<'run> Machine<'run> {
         let missing = || fail(sqlstate::UNDEFINED_PARAMETER, format!("there is no parameter ${count}"));
         frame.extend_from_slice(arguments.get(..count).ok_or_else(missing)?);
         self.require_executable(&plan, statement)?;
-        Ok(Executed { logged: plan.action.defines().then(|| outline::for_log(statement)), plan, frame })
+        Ok(Executed { logged: plan.action.defines().then(|| outline::for_audit(statement)), plan, frame })
     }
 
     pub fn run_executed(

@@ -118,7 +118,11 @@ impl Late {
         }
         let has_steps = matches!(*self.written, tree::Step::Block(_) | tree::Step::If { .. } | tree::Step::Loop { .. });
         compiler.unit.bytes += if has_steps { around.body_bytes } else { 0 };
-        let description = Description { tables: std::mem::take(&mut compiler.table_names), ..Description::default() };
+        let description = Description {
+            tables: std::mem::take(&mut compiler.table_names),
+            opened_tables: std::mem::take(&mut compiler.opened_tables),
+            ..Description::default()
+        };
         Ok(Compiled { action: Action::Do(steps), description, unit: compiler.finish("") })
     }
 }
