@@ -12,6 +12,6 @@
 
 **Siblings.** Qualified and quoted names, and an `EXECUTE` of a text that is put together.
 
-**Cost.** More blocks lack their constants, also in the statement log. A function of a user's that has a built-in's name is not noticed.
+**Cost.** More blocks lack their constants, also in the statement log. The test of a block's words still [let some through](audit_log_shows_password_that_text_does_not_betray.md), and has gone.
 
 **Test.** `tests/defects/guards/audit_log_shows_password_of_assigned_call.py`, and a test in `crates/sql/src/outline.rs`.

@@ -10,6 +10,9 @@
 
 **Siblings.** `FOR ... IN EXECUTE`, DDL in a called function, a table that the block has made, and `PERFORM f() FROM t`.
 
+**Later.** An independent test found that a table under `WHERE false` counted too, although PostgreSQL never opens it. Now it does not.
+One that PostgreSQL plans away for another reason, such as `ON false`, still counts.
+
 **Cost.** Such a block now gets `55006`, as in PostgreSQL.
 
 **Test.** `tests/defects/sql/ddl_changes_table_under_loop.py`, and `tests/sql/called_ddl.slt`.

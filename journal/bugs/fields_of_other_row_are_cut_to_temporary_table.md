@@ -12,4 +12,4 @@
 
 **Cost.** Beside any of those, a temporary table's row is refused again: `field_is_refused_beside_other_record`.
 
-**Test.** `tests/defects/sql/fields_of_other_row_are_cut_to_temporary_table.py`, and `tests/sql/sessions/temporary.slt`.
+**Test.** `tests/defects/sql/fields_of_other_row_are_cut_to_temporary_table.py`.

@@ -9,7 +9,8 @@
 **Fix.** While its last records are of that kind, a writer's packets say so, with its last other record and its last commit (`Idle`). A holder repeats that. A site that has both adds empty records until its
 stream has passed the holder's, and then reseeds it. It begins with format 13.
 
-**Siblings.** A lost grant, receipt or commit still stops the site, also a commit that had no holder. So does a call from a port that was added after the disk was copied.
+**Siblings.** A lost grant, receipt or commit still stops the site. So does a call from a port that was added after the disk was copied.
+A lost commit that had no holder stops it only if it came before the `apply`. No packet tells of a later one, so that loss goes unnoticed, as it does without an `apply`.
 
 **Cost.** Those holders are reseeded, so their reads of that site's rows stand still for about 4 s.
 

@@ -135,6 +135,14 @@ pub trait Access: ClusterView {
         Ok(())
     }
 
+    /// The same where no index entry tells it: the row at `taker` has a unique value that the one at `giver` had.
+    fn note_handover(&mut self, _giver: Bytes, _taker: Bytes) {}
+
+    /// If the transaction has updated the row at `key`, and the feed can mark that: what it was before, and what it is.
+    fn versions_of_updated(&mut self, _key: &[u8]) -> Result<Option<(Bytes, Bytes)>, Stop> {
+        Ok(None)
+    }
+
     /// Whether an updated row of `table` has so given a value to another.
     fn has_handed_over(&self, _table: TableId) -> bool {
         false

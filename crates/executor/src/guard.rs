@@ -427,6 +427,14 @@ impl Access for Guard<'_> {
         if is_temporary(entry) { Ok(()) } else { in_storage(|| self.inner.note_unique_entry(table, entry, length)) }
     }
 
+    fn note_handover(&mut self, giver: Bytes, taker: Bytes) {
+        self.inner.note_handover(giver, taker);
+    }
+
+    fn versions_of_updated(&mut self, key: &[u8]) -> Result<Option<(Bytes, Bytes)>, Stop> {
+        if is_temporary(key) { Ok(None) } else { in_storage(|| self.inner.versions_of_updated(key)) }
+    }
+
     fn has_handed_over(&self, table: TableId) -> bool {
         self.inner.has_handed_over(table)
     }

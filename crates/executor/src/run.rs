@@ -159,6 +159,7 @@ impl Run<'_> {
         roll_back_after(&program.calls, access);
         if has_rows && program.commit && self.rights.may_administer() {
             fence_change(access)?;
+            tidemark_sql::note_handovers(access)?;
         }
         Ok(notifications::are_pending(access) || program.has_claims_from(from))
     }

@@ -64,6 +64,7 @@ pub use command::{
     SettingCall, Statement, Way,
 };
 pub use compile::spend_on_statement;
+pub use ddl::note_handovers;
 pub use drawing::{
     CountersSeen, Demand, Draws, LastValues, LaterDraws, Reserved, SetCounters, Shortfall, Supply, tell_counters,
     untold_counters,

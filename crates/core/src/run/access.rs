@@ -7,6 +7,7 @@ use tidemark_base::{
     SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, Trace,
 };
 
+use super::handovers::Taker;
 use super::memo::Scan;
 use super::numbering::Above;
 use super::receipts::receipt_for_referral;
@@ -244,9 +245,24 @@ impl Access for Run<'_> {
         // Its deletion has read it.
         let former = self.rows.get(&given_up, self.at).map_err(|error| self.fail(error))?;
         if let Some(row) = former.and_then(|it| it.value) {
-            self.writes.handovers.add(Fragment { table, ..Fragment::of(entry) }.key(&row), entry.clone());
+            self.writes.handovers.add(Fragment { table, ..Fragment::of(entry) }.key(&row), Taker::Entry(entry.clone()));
         }
         self.spend(GET_UNITS)
+    }
+
+    fn note_handover(&mut self, giver: Bytes, taker: Bytes) {
+        self.writes.handovers.add(giver, Taker::Row(taker));
+    }
+
+    fn versions_of_updated(&mut self, key: &[u8]) -> Result<Option<(Bytes, Bytes)>, Stop> {
+        let can_mark = self.format() >= tidemark_base::Format::THIRTEEN && self.discipline != Discipline::Snapshot;
+        if !can_mark || self.writes.get(key).flatten().is_none() {
+            return Ok(None);
+        }
+        // Its update has read it.
+        let before = self.rows.get(key, self.at).map_err(|error| self.fail(error))?.and_then(|it| it.value);
+        self.spend(GET_UNITS)?;
+        Ok(before.zip(self.get(key)?.map(|row| row.value)))
     }
 
     fn has_handed_over(&self, table: TableId) -> bool {

@@ -12,18 +12,25 @@ use super::shelf::Pending;
 
 const PAIR_BYTES: usize = 128;
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Taker {
+    /// Whichever row this index entry names in the end.
+    Entry(Bytes),
+    Row(Bytes),
+}
+
 #[derive(Default)]
 pub(super) struct Handovers {
-    /// The key of a row that had a value before the transaction, and the index entry of one that has had it since.
+    /// The key of a row that had a value before the transaction, and one that has had it since.
     /// Nothing is taken out when a write is undone.
-    pairs: BTreeSet<(Bytes, Bytes)>,
+    pairs: BTreeSet<(Bytes, Taker)>,
     pub memory: usize,
 }
 
 impl Handovers {
-    pub fn add(&mut self, giver: Bytes, entry: Bytes) {
+    pub fn add(&mut self, giver: Bytes, taker: Taker) {
         let bytes = PAIR_BYTES + giver.len();
-        self.memory += usize::from(self.pairs.insert((giver, entry))) * bytes;
+        self.memory += usize::from(self.pairs.insert((giver, taker))) * bytes;
     }
 
     pub fn givers(&self) -> impl Iterator<Item = &Bytes> {
@@ -34,8 +41,13 @@ impl Handovers {
     pub fn mark(self, rows: &mut BTreeMap<Bytes, Pending>) {
         let (mut early_takers, mut givers) = (Vec::new(), BTreeSet::new());
         let is_update = |key: &Bytes| rows.get(key).is_some_and(|it| it.before.is_some() && it.value.is_some());
-        for (giver, entry) in self.pairs {
-            let taker = rows.get(&entry).and_then(|it| it.value.as_ref()).map(|row| Fragment::of(&giver).key(row));
+        for (giver, taker) in self.pairs {
+            let taker = match taker {
+                Taker::Entry(entry) => {
+                    rows.get(&entry).and_then(|it| it.value.as_ref()).map(|row| Fragment::of(&giver).key(row))
+                }
+                Taker::Row(key) => Some(key),
+            };
             if let Some(taker) = taker.filter(|taker| *taker != giver && is_update(taker) && is_update(&giver)) {
                 early_takers.extend((taker < giver).then_some(taker));
                 givers.insert(giver);

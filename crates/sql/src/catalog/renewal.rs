@@ -3,6 +3,8 @@
 //! The new storage's feed has every row as an insert, whether the table had it before or not. A [`Renewal`] says what else is known.
 //! It is stored beside the former storage, and so is a disk format.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Fragment, encoding};
@@ -111,6 +113,12 @@ impl Catalog<'_> {
     /// Whether a consumer may have rows of `table` that this transaction has not taken away.
     pub fn may_have_sent(&mut self, table: &Table) -> bool {
         table.is_publishable() && (!table.is_new() || self.access.scratch().get(&scratch_key(table)).is_some())
+    }
+
+    /// If this transaction has rewritten `table`: the storage that it had before, and what is known of the change.
+    pub fn renewed_from(&mut self, table: &Table) -> Result<Option<(Arc<Table>, Renewal)>> {
+        let Some((serial, renewal)) = renewal_so_far(table, self.access)? else { return Ok(None) };
+        Ok(Some((self.former_storage(serial)?, renewal)))
     }
 
     /// Adds to what is known of a table that this transaction has turned from `old` into `new`. Fails if no slot could send that.

@@ -7,7 +7,7 @@ use ring::digest::{Context, SHA256};
 use tidemark_base::{Direction, Fragment, LayoutId, Lineage, TableId};
 use tidemark_value::{Value, wire};
 
-use super::{Statement, index, proof, sequence};
+use super::{Statement, handovers, index, proof, sequence};
 use crate::catalog::{Catalog, Renewal, Table, own_name, quoted, written_name};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::run::require_no_deferred_checks;
@@ -78,6 +78,7 @@ fn renewal(old: &Table, new: &Table, computed: &[(usize, &str)], catalog: &mut C
     let mut unique = Vec::from_iter((0..old.columns.len()).filter(|&at| is_unique(&at) && is_changed(at)));
     let may_move_values = !unique.is_empty() && !changes_keys;
     unique.extend(key);
+    handovers::note_handovers_in(old, catalog.access)?;
     let moves_unique_values = catalog.access.has_handed_over(old.id)
         || may_move_values && sum_of_keys(old, &unique, catalog)? != sum_of_keys(new, &unique, catalog)?;
     let changes_values = changes_values || moves;
@@ -85,7 +86,7 @@ fn renewal(old: &Table, new: &Table, computed: &[(usize, &str)], catalog: &mut C
 }
 
 /// A digest of the rows' owners and of the texts in their columns `key`, in any order.
-fn sum_of_keys(table: &Table, key: &[usize], catalog: &mut Catalog) -> Result<u128> {
+pub fn sum_of_keys(table: &Table, key: &[usize], catalog: &mut Catalog) -> Result<u128> {
     const PAGE: usize = 1024;
     let (mut sum, mut row, mut text) = (0u128, vec![Value::Null; table.columns.len()], Vec::new());
     for owner in proof::written_here(table, catalog) {

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use tidemark_base::{Access, Fragment, OwnerId};
 use tidemark_value::Value;
 
-use super::{Statement, index, index_form, proof};
+use super::{Statement, handovers, index, index_form, proof};
 use crate::catalog::{Catalog, Index, IndexForm, RowRule, Table};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, Progress, Stage};
@@ -30,6 +30,7 @@ pub fn add(
 ) -> Result {
     let (shape, name) = (index_form::shape(table, written, catalog)?, index::name(table, written, catalog)?);
     let index = Index::new(name.clone(), table.id, written.kind, shape.0.clone(), shape.1.clone(), table);
+    handovers::note_new_index(table, &index, catalog)?;
     let columns = Vec::from_iter(index.columns.iter().copied().filter(|&at| index.expression(at).is_none()));
     // A NULL equals nothing, so rows that are older than such a column have no rivals.
     let is_null_before =
