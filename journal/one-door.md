@@ -54,6 +54,7 @@ One run each. The real machine was shared, and its speed drifted by 40%.
 | `alliances` at 20,000: bookings refused | 15% | 10% |
 
 Those are of the first build that was merged, or of trials just before it. On 32 cores of a host that withheld a quarter of their time, `tariffs` at 25,000 had none refused, and that surge of `orm --counters` had 452 of `55T02`.
+The last build ran that surge of `orm --counters` twice, for 10 s in all: 19,180 refused and 257 of `55T02` on a crowded machine, then 7,760 and none. The first build had 5,786 in between, so the later changes may cost something there.
 After a surge of `wide`, refusals fell from 700 a second to 104, 24, 12 and none in the next four seconds.
 
 ## What failed, and wrong guesses
