@@ -36,8 +36,9 @@ So storing them cost five times as much as carrying them, and the protocol could
   It knows nothing of what is in a receipt, and gives back exactly what it got.
 - A receipt's header has 4 bytes of each digest, where it had 16 (`executor/src/request_id/brief.rs`). Those that a live site compares with its own requests keep the whole, as does a standby's.
 - A reseed or a fill unpacks the bales that it passes, and steps over one that is older than it needs.
-- A site that comes to look receipts up has each member's store unbale them, on a thread of its own. A change waits for that at Fill. A standby never bales its port's.
-- **That forecast bears only on speed.** A look-up reads the bales and then the row, and a receipt moves only from a bale to its row. With over 64 KiB of bales it gives `55T02`.
+- A site that comes to look receipts up has each member's store unbale them, on a thread of its own. A change waits for that at Fill, and
+  [`retire` before a lost port's removal](bugs/heir_refuses_own_requests_while_it_unbales.md). A standby never bales its port's.
+- **That forecast bears only on speed.** A look-up reads the bales and then the row, and a receipt moves only from a bale to its row. It unpacks only a bale whose columns have the id.
 - A backup without a port lists the ids straight from the bales. Their order is that node's own, so the tool begins the list again if it moves to another node.
 - Nothing is written among old bales, so no compaction would come to them for days. The store removes each file that has only expired ones.
 
@@ -94,4 +95,5 @@ Two of those could be halved. Receipts could be staged in one buffer before they
 ## Wrong guesses
 
 - *The stream would have to change.* It is an eighth of the cost.
+- *The wait at Fill comes before any look-up.* An heir looks ids up from the removal on, which is a change earlier. And a look-up that was refused did bear on more than speed.
 - *With the receipts out of the way, the call would be as quick as a bare one.* The first profile with bales had a tenth of its samples on the threads that run transactions ahead. A leader that is a little busier tips over into that.

@@ -34,6 +34,9 @@ pub struct StoreCondition {
     /// Whether it has lately spent most of its time so.
     #[cbor(n(6), default)]
     pub is_slow: bool,
+    /// Set while it builds an index that the site needs, or is about to. Until then it runs some transactions slowly.
+    #[n(7)]
+    pub is_indexing: Option<()>,
 }
 
 impl Consensus {

@@ -196,28 +196,50 @@ impl Kind {
 }
 
 impl Columns {
-    fn into_kind(self) -> Option<Kind> {
-        let Self { count, key_bytes, first, varying, others } = self;
-        let (width, other_count) = (first.len(), count.checked_sub(1)?);
-        let is_varying = |&place: &usize| varying.get(place / 8).is_some_and(|bits| bits & 1 << (place % 8) != 0);
-        let places = Vec::from_iter((0..width).filter(is_varying));
-        let is_sound = key_bytes <= width.checked_sub(Position::BYTES)?
+    /// For each byte of `first`, the other receipts' bytes there, if any differs. `None` if they do not add up.
+    fn by_place(&self) -> Option<Vec<Option<&[u8]>>> {
+        let (width, other_count) = (self.first.len(), self.count.checked_sub(1)?);
+        let is_varying = |place: usize| self.varying.get(place / 8).is_some_and(|bits| bits & 1 << (place % 8) != 0);
+        let (mut columns, mut rest) = (Vec::with_capacity(width), &self.others[..]);
+        for place in 0..width {
+            columns.push(if is_varying(place) { Some(rest.split_off(..other_count)?) } else { None });
+        }
+        let is_sound = self.key_bytes <= width.checked_sub(Position::BYTES)?
             && other_count.checked_mul(width)? < FULL_BYTES
-            && others.len() == places.len() * other_count;
-        let mut receipts = is_sound.then(|| first.repeat(count))?;
-        for (place, column) in places.into_iter().zip(others.chunks_exact(other_count.max(1))) {
+            && rest.is_empty();
+        is_sound.then_some(columns)
+    }
+
+    /// Whether the key of some receipt ends in `rest`.
+    fn has(&self, rest: &[u8]) -> Option<bool> {
+        let columns = self.by_place()?;
+        if rest.len() != self.key_bytes {
+            return Some(false);
+        }
+        let places = || rest.iter().copied().zip(Position::BYTES..);
+        if places().any(|(byte, place)| columns[place].is_none() && self.first[place] != byte) {
+            return Some(false);
+        }
+        let varying = Vec::from_iter(places().filter_map(|(byte, place)| Some((byte, columns[place]?))));
+        let is_other = |other| varying.iter().all(|&(byte, column)| column[other] == byte);
+        Some(self.first[Position::BYTES..].starts_with(rest) || (0..self.count - 1).any(is_other))
+    }
+
+    fn to_kind(&self) -> Option<Kind> {
+        let (columns, width) = (self.by_place()?, self.first.len());
+        let mut receipts = self.first.repeat(self.count);
+        for (place, column) in columns.into_iter().enumerate().filter_map(|(place, it)| Some((place, it?))) {
             receipts.chunks_exact_mut(width).skip(1).zip(column).for_each(|(other, &byte)| other[place] = byte);
         }
-        Some(Kind { key_bytes, width, receipts })
+        Some(Kind { key_bytes: self.key_bytes, width, receipts })
     }
 }
 
 /// The receipts in a `bale` of `stack`, as the rows that they stand for.
 pub fn unpack_bale(stack: Stack, bale: &Version) -> Result<Vec<(Bytes, Version)>, DiskError> {
     let (prefix, mut rows) = (stack.prefix(), Vec::new());
-    for columns in decode::<Vec<Columns>>(bale.value.as_deref().unwrap_or_default())? {
-        let unsound = || DiskError::Corrupt(format!("the bale of receipts at {} is unreadable", bale.position));
-        let Kind { key_bytes, width, receipts } = columns.into_kind().ok_or_else(unsound)?;
+    for columns in columns_of(bale)? {
+        let Kind { key_bytes, width, receipts } = columns.to_kind().ok_or_else(|| unreadable(bale))?;
         let receipts = Bytes::from(receipts);
         for receipt in receipts.chunks_exact(width) {
             let (position, rest) = receipt.split_first_chunk().expect("its width has been checked");
@@ -229,6 +251,24 @@ pub fn unpack_bale(stack: Stack, bale: &Version) -> Result<Vec<(Bytes, Version)>
         }
     }
     Ok(rows)
+}
+
+/// The versions that a `bale` of `stack` has of the receipt with this `key`. It is unpacked only if it has any.
+pub(crate) fn search_bale(stack: Stack, bale: &Version, key: &[u8]) -> Result<Vec<Version>, DiskError> {
+    for columns in columns_of(bale)? {
+        if columns.has(&key[STACK_BYTES..]).ok_or_else(|| unreadable(bale))? {
+            return Ok(unpack_bale(stack, bale)?.into_iter().filter(|it| it.0 == key).map(|it| it.1).collect());
+        }
+    }
+    Ok(Vec::new())
+}
+
+fn columns_of(bale: &Version) -> Result<Vec<Columns>, DiskError> {
+    decode(bale.value.as_deref().unwrap_or_default())
+}
+
+fn unreadable(bale: &Version) -> DiskError {
+    DiskError::Corrupt(format!("the bale of receipts at {} is unreadable", bale.position))
 }
 
 #[cfg(test)]
@@ -256,6 +296,9 @@ mod tests {
         bales.extend(open.close());
         assert!(bales.iter().all(|(key, _)| Stack::of_bale(key) == Some(stack()) && stack().bales().contains(key)));
         assert!(given.iter().all(|(key, _)| Stack::of_bale(key).is_none() && *key >= stack().bales().end));
+        let search = |key: &[u8]| Vec::from_iter(bales.iter().flat_map(|it| search_bale(stack(), &it.1, key).unwrap()));
+        given.iter().step_by(31).for_each(|(key, version)| assert_eq!(search(key), std::slice::from_ref(version)));
+        assert_eq!(search(&receipt(0, b"3000\0", b"").0), []);
         let found = bales.iter().flat_map(|(_, bale)| unpack_bale(stack(), bale).unwrap());
         assert_eq!(BTreeMap::from_iter(found), BTreeMap::from_iter(given));
     }

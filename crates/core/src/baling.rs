@@ -1,19 +1,22 @@
 //! Decides which receipts a node keeps in [bales](crate::bale), and has the store unbale those that its site has come to need.
 //!
-//! This bears only on speed. A look-up searches the bales too, and is refused while there are too many.
+//! This bears only on speed. A look-up searches the bales too, which takes the longer the more there are.
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Fragment, LayoutId, Plan, SiteId};
+use tidemark_base::{Fragment, Heirs, LayoutId, Placement, Plan, Remains, SiteId};
 
-use crate::View;
 use crate::bale::Stack;
 use crate::context::Context;
+use crate::site::Frontier;
+use crate::{Store, View};
 
 /// It holds under one [`Context`].
 #[derive(Default)]
 pub(crate) struct Baling {
     is_sought: BTreeMap<Stack, bool>,
+    /// Whether [`Self::unbale_sought`] has been called.
+    pub has_looked: bool,
 }
 
 impl Baling {
@@ -28,9 +31,38 @@ impl Baling {
 
     /// Says whether any of those have yet to be unbaled.
     pub fn unbale_sought(&mut self, context: &Context, view: &View) -> bool {
+        self.has_looked = true;
         let is_due = |&it: &Stack| self.is_sought(context, it) && view.store.has_bales(it);
         view.frontier.stacks().filter(is_due).inspect(|&it| view.store.unbale(it)).count() > 0
     }
+}
+
+impl View {
+    /// Has the store unbale what this site will look up once the sites of `heirs` have been removed as lost, and says whether any of that
+    /// is left. A removal takes effect at once, so it has no stage at which it could wait for that.
+    pub fn unbale_for_loss(&self, heirs: &Heirs) -> bool {
+        let (plan, site) = (&self.context.base_plan, self.context.site);
+        let (placement, mut lost) = (&plan.placement, heirs.clone());
+        let stays = |heir: &String| {
+            !heirs.contains_key(heir) && placement.site_named(heir).is_some_and(|it| !placement.is_retired(it))
+        };
+        lost.retain(|name, _| placement.site_named(name).is_some());
+        if lost.is_empty() || !lost.values().all(stays) || lost.contains_key(placement.site_name(site)) {
+            return false;
+        }
+        let sealed = plan.with_placement(Placement::new(placement.after_losing(&lost, &Remains::default())), plan);
+        due_stacks(&sealed, site, &self.frontier, &*self.store).inspect(|&it| self.store.unbale(it)).count() > 0
+    }
+}
+
+/// Those that `site` looks up under `plan`, and that are still in bales.
+pub(crate) fn due_stacks(
+    plan: &Plan,
+    site: SiteId,
+    frontier: &Frontier,
+    store: &dyn Store,
+) -> impl Iterator<Item = Stack> {
+    frontier.stacks().filter(move |&it| store.has_bales(it) && is_sought(plan, site, it))
 }
 
 fn is_sought(plan: &Plan, site: SiteId, Stack { fragment, issuer }: Stack) -> bool {

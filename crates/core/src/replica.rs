@@ -9,7 +9,7 @@ use tidemark_wire::conduct::Conduct;
 use tidemark_wire::event::Event;
 use tidemark_wire::stream::Record;
 
-use crate::baling::Baling;
+use crate::baling::{Baling, due_stacks};
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
@@ -25,6 +25,8 @@ pub(crate) struct Replica {
     baling: Baling,
     /// Whether some receipts that the site may look up are still in bales, as of `view`.
     pub is_unbaling: bool,
+    /// Known only to the leader: whether another member says so of its store.
+    pub is_unbaling_elsewhere: bool,
     /// The newest view whose batch is known to be in the store, and its index.
     pub view: Arc<View>,
     pub stored: LogIndex,
@@ -76,7 +78,8 @@ impl Replica {
             state,
             context,
             baling: Baling::default(),
-            is_unbaling: true,
+            is_unbaling: false,
+            is_unbaling_elsewhere: false,
             view: Arc::new(view),
             stored,
             published: Position::MIN,
@@ -200,10 +203,16 @@ impl Replica {
         let (old, new) = (&self.view, &oldest.view);
         let is_time_to_look = !Arc::ptr_eq(&old.context, &new.context) || !Arc::ptr_eq(&old.retention, &new.retention);
         (self.stored, self.saved, self.view) = (oldest.applied, oldest.saved, oldest.view);
-        if self.is_unbaling || is_time_to_look {
+        if self.is_unbaling || is_time_to_look || !self.baling.has_looked {
             self.is_unbaling = self.baling.unbale_sought(&self.context, &self.view);
         }
         self.published = self.view.position();
+    }
+
+    /// Whether the site's transactions already look up some receipts that are still in bales.
+    pub fn lacks_index(&self) -> bool {
+        let (plan, site) = (&self.context.plan, self.context.site);
+        due_stacks(plan, site, &self.state.frontier, &*self.view.store).next().is_some()
     }
 
     /// The index of the batch that the store is working on.

@@ -12,7 +12,7 @@ pub fn public_key(placement_token: &[u8]) -> Vec<u8> {
     key_pair(placement_token).public_key().as_ref().to_vec()
 }
 
-/// `subject` is a site's name or an appointment. No encoding of one is that of the other.
+/// `subject` is a site's name, an appointment, or the heirs of a removal that is to come. No encoding of one is that of another.
 pub fn sign(placement_token: &[u8], cluster_id: Option<&str>, subject: impl Encodable) -> Warrant {
     let signature = key_pair(placement_token).sign(&encoding::encode(&(cluster_id, subject)));
     Warrant(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))

@@ -7,6 +7,7 @@ use tidemark_base::{Moment, NodeId};
 use tidemark_consensus::StoreCondition;
 
 use super::Node;
+use super::indexing::Admission;
 #[cfg(debug_assertions)]
 use crate::Mistake;
 use crate::replica::load_replica;
@@ -35,6 +36,7 @@ impl Node {
                 self.storage.require_for_whole(self.replica.state.applied.index);
                 self.storage.damaged = Some((self.ran_at, None));
                 self.outbox.push(Output::WithdrawView);
+                self.admission = Admission::default();
                 // Every reader of a damaged store reports it, and a snapshot may be about to replace it anyway.
                 if self.storage.store != StoreState::InUse {
                     return Ok(());
@@ -179,6 +181,7 @@ impl Node {
         }
         self.tend_snapshot(now);
         self.tend_stall(now);
+        self.tend_index(now);
         self.flush_if_due(now);
         self.delete_set_aside_if_safe();
         self.note_whether_full();
@@ -242,6 +245,7 @@ impl Node {
             is_behind_leader: self.consensus.missed_base().is_some(),
             stalled_for: self.storage.stall.unexcused(),
             is_slow: self.storage.slowness.is_slow,
+            is_indexing: self.replica.is_unbaling.then_some(()),
         }
     }
 

@@ -7,6 +7,7 @@ mod dozing;
 mod files;
 mod formats;
 mod forwarding;
+mod indexing;
 mod leading;
 mod messages;
 mod pulse;
@@ -57,6 +58,7 @@ pub struct Node {
     consensus_outputs: Vec<tidemark_consensus::Output>,
     replica: Replica,
     storage: Storage,
+    admission: indexing::Admission,
     gateway: Gateway,
     outbound: Outbound,
     inbound: Inbound,
@@ -116,6 +118,7 @@ impl Node {
             consensus,
             consensus_outputs: Vec::new(),
             storage: Storage::new(&setup.tuning, replica.saved),
+            admission: indexing::Admission::default(),
             gateway: Gateway::new(context.clone()),
             outbound: Outbound::default(),
             inbound: Inbound::default(),
@@ -390,6 +393,7 @@ impl Node {
                 .consensus
                 .advice(now)
                 .or_else(|| self.storage_advice(now))
+                .or_else(|| self.index_advice())
                 .or_else(|| self.founding_advice())
                 .or_else(|| self.clearance_advice()),
             awaits_after_restart: self.awaited_names(),
@@ -471,6 +475,7 @@ impl Node {
             && self.storage.is_whole(state.applied.index)
             && state.frontier.present().tick > Tick(0)
             && !self.context.placement().is_joining(self.id.site)
+            && self.admission != indexing::Admission::AwaitsIndex
     }
 
     fn entry_interval(&self) -> Duration {
@@ -527,7 +532,7 @@ impl Node {
             self.storage.has_unreleased |= !outcomes.is_empty();
             self.storage.slowness.note_batch(batch.versions.len() + batch.receipts.len());
             self.storage.stall.allow_for(batch.long_values.iter().map(|long| long.bytes()).sum(), batch.applied);
-            outputs.push(Output::Apply(Apply { batch, view: self.is_serving().then_some(view), outcomes }));
+            outputs.push(Output::Apply(Apply { batch, view: self.admits_clients(now).then_some(view), outcomes }));
         }
         Ok(())
     }

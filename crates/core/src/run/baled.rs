@@ -6,26 +6,30 @@ use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Position, Span, Stop, TracedRequest};
 
 use super::{GET_UNITS, Run, SCANNED_ROW_UNITS};
-use crate::bale::MARK;
+use crate::bale::{MARK, search_bale};
 use crate::{Stack, Version, unpack_bale};
 
-/// One look-up goes through this much at most, and one page of ids is made of this much.
+/// So much is read at a time, and one page of ids is made of this much.
 const READ_BYTES_MAX: usize = 64 << 10;
-
-/// A bale's key, and its receipts.
-type Unpacked = (Bytes, Vec<(Bytes, Version)>);
+const BYTES_PER_UNIT: usize = 64;
 
 impl Run<'_> {
-    /// The newest version, at or before `at`, that a bale has of the receipt with this `key`.
+    /// The newest version, at or before `at`, that a bale has of the receipt with this `key`. That takes long if there are many, so a site
+    /// has [made rows of them](crate::baling) by now, unless every member has missed its time for that.
     pub(super) fn baled_receipt(&mut self, key: &[u8], at: Position) -> Result<Option<Version>, Stop> {
         let Some(stack) = Stack::of(key).filter(|&it| self.rows.store.has_bales(it)) else { return Ok(None) };
-        let (bales, has_more) = self.first_bales(stack, &stack.bales())?;
-        if has_more {
+        let mut rest = Span { start: stack.bales_before(self.view.retention.requests_from).end, ..stack.bales() };
+        let mut found = Vec::new();
+        loop {
+            let (bales, has_more) = self.first_bales(&rest)?;
+            for (_, bale) in &bales {
+                found.extend(search_bale(stack, bale, key).map_err(|error| self.fail(error))?);
+            }
+            let Some((last, _)) = bales.last().filter(|_| has_more) else { break };
+            rest.start = [last, &[0][..]].concat().into();
             self.rows.store.unbale(stack);
-            return Err(Stop::Withheld(Fragment::requests(self.rows.placement.owner_of(stack.issuer))));
         }
-        let found = bales.into_iter().flat_map(|it| it.1).filter(|(other, it)| other == key && it.position <= at);
-        Ok(found.map(|it| it.1).max_by_key(|it| it.position))
+        Ok(found.into_iter().filter(|it| it.position <= at).max_by_key(|it| it.position))
     }
 
     /// The ids in the next few bales of the rising `stacks`, after a `place`. Those of one bale have one place, which is below that of
@@ -42,13 +46,15 @@ impl Run<'_> {
             while has_more {
                 let (Span { start, end }, bales) = (stack.bales(), &mut Vec::new());
                 let rest = Span { start: start.max([&after[..], &[0]].concat().into()), end };
-                (*bales, has_more) = self.first_bales(stack, &rest)?;
-                let is_listed = |(key, it): &&(Bytes, Version)| {
-                    (self.view.retention.requests_from..=self.at).contains(&it.position)
-                        && !self.is_of_unfinished_reseed(key, it.position)
-                };
+                (*bales, has_more) = self.first_bales(&rest)?;
                 let mut ids = Vec::new();
-                for (bale, receipts) in bales {
+                for (bale, contents) in bales {
+                    let receipts = unpack_bale(stack, contents).map_err(|error| self.fail(error))?;
+                    self.spend(SCANNED_ROW_UNITS * receipts.len() as u32)?;
+                    let is_listed = |(key, it): &&(Bytes, Version)| {
+                        (self.view.retention.requests_from..=self.at).contains(&it.position)
+                            && !self.is_of_unfinished_reseed(key, it.position)
+                    };
                     let place = Bytes::from([&MARK, &bale[..]].concat());
                     let keys = receipts.iter().filter(is_listed).filter_map(|(key, _)| Fragment::id_of_receipt(key));
                     ids.extend(keys.map(|key| TracedRequest { place: place.clone(), key }));
@@ -63,7 +69,7 @@ impl Run<'_> {
     }
 
     /// Also says whether `span` has any more.
-    fn first_bales(&mut self, stack: Stack, span: &Span) -> Result<(Vec<Unpacked>, bool), Stop> {
+    fn first_bales(&mut self, span: &Span) -> Result<(Vec<(Bytes, Version)>, bool), Stop> {
         let (mut bales, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let read = self.rows.store.versions(span, &mut |key, bale| {
             has_more = bytes >= READ_BYTES_MAX;
@@ -74,10 +80,8 @@ impl Run<'_> {
             bales.push((Bytes::copy_from_slice(key), bale));
             ControlFlow::Continue(())
         });
-        let unpack = |(key, bale)| Ok((key, unpack_bale(stack, &bale)?));
-        let unpacked = read.and_then(|()| bales.into_iter().map(unpack).collect());
-        let unpacked: Vec<Unpacked> = unpacked.map_err(|error| self.fail(error))?;
-        self.spend(GET_UNITS + SCANNED_ROW_UNITS * unpacked.iter().map(|it| it.1.len() as u32).sum::<u32>())?;
-        Ok((unpacked, has_more))
+        read.map_err(|error| self.fail(error))?;
+        self.spend(GET_UNITS + (bytes / BYTES_PER_UNIT) as u32)?;
+        Ok((bales, has_more))
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
-use tidemark_base::{Appointment, Format, PlanSpec, encoding};
+use tidemark_base::{Appointment, Format, Heirs, PlanSpec, encoding};
 use tidemark_core::CheckRequest;
 use tokio::net::TcpStream;
 
@@ -115,6 +115,13 @@ impl AdminClient {
         self.request(Method::POST, "/retire", body.to_vec()).await.map(drop)
     }
 
+    /// Asks a node to index the request ids that it will look up once the sites of `heirs` are removed. Says whether it is still at it.
+    pub async fn prepare_loss(&self, cluster_id: Option<&str>, heirs: &Heirs) -> anyhow::Result<bool> {
+        let warrant = crate::warrant::sign(self.placement_token.as_bytes(), cluster_id, heirs);
+        let answer = self.request(Method::POST, "/prepare-loss", encoding::encode(&(heirs, warrant)).to_vec()).await?;
+        Ok(encoding::decode(&answer)?)
+    }
+
     /// Asks a site's leader to log `appointment`. Its plans show whether it has.
     pub async fn appoint(&self, cluster_id: Option<&str>, appointment: &Appointment) -> anyhow::Result<()> {
         let warrant = crate::warrant::sign(self.placement_token.as_bytes(), cluster_id, appointment);
@@ -150,7 +157,7 @@ impl AdminClient {
             (&Method::PUT, _) => (&self.fault_token, "application/json"),
             (&Method::POST, "/plan" | "/retire") => (&self.placement_token, "application/cbor"),
             (&Method::POST, "/suspend" | "/resume" | "/upgrade") => (&self.placement_token, "application/json"),
-            (&Method::POST, "/appoint") => (&self.token, "application/cbor"),
+            (&Method::POST, "/appoint" | "/prepare-loss") => (&self.token, "application/cbor"),
             _ => (&self.token, "application/json"),
         };
         let request = Request::builder()

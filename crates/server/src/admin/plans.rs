@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use tidemark_base::encoding::Encodable;
 use tidemark_base::{
     Access, Appointment, Heirs, LayoutId, Plan, PlanSpec, Retirement, RetirementRequest, RetirementStep, Warrant,
     encoding,
@@ -19,7 +20,7 @@ use super::monitor::read_catalog;
 use super::routes::{Rejection, token_in};
 use crate::config::check_peers_are_local;
 use crate::mailbox::Event;
-use crate::warrant;
+use crate::{NodeStatus, warrant};
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Plans {
@@ -73,15 +74,29 @@ pub async fn retire(State(admin): State<Arc<Admin>>, headers: HeaderMap, body: B
 pub async fn appoint(State(admin): State<Arc<Admin>>, body: Bytes) -> Result<StatusCode, Rejection> {
     let (appointment, shown) = encoding::decode::<(Appointment, Warrant)>(&body)
         .map_err(|_| (StatusCode::BAD_REQUEST, "that is not an appointment\n".to_owned()))?;
-    let fits = |key: &Vec<u8>| warrant::is_genuine(&shown, key, admin.config.cluster_id.as_deref(), &appointment);
-    if !admin.config.secrets.current().warrant_keys.iter().any(fits) {
-        return Err((
-            StatusCode::FORBIDDEN,
-            "this node has no secrets.pub that fits the caller's placement_token\n".into(),
-        ));
-    }
+    require_warrant(&admin, &shown, &appointment)?;
     admin.mailbox.post(Event::Input(Input::Appoint(appointment)));
     Ok(StatusCode::ACCEPTED)
+}
+
+/// It takes a warrant too, since an index takes much room. A node that cannot serve, or cannot write, is not worth waiting for.
+pub async fn prepare_loss(State(admin): State<Arc<Admin>>, body: Bytes) -> Result<Vec<u8>, Rejection> {
+    let (heirs, shown) = encoding::decode::<(Heirs, Warrant)>(&body)
+        .map_err(|_| (StatusCode::BAD_REQUEST, "those are not sites with their heirs\n".to_owned()))?;
+    if !admin.config.secrets.current().warrant_keys.is_empty() {
+        require_warrant(&admin, &shown, &heirs)?;
+    }
+    let view = admin.views.borrow().clone();
+    let is_indexing = view.is_some_and(|view| view.unbale_for_loss(&heirs));
+    let is_stuck = |status: NodeStatus| status.disk.full || status.core.storage.hung;
+    Ok(encoding::encode(&(is_indexing && !is_stuck(admin.status().await))).to_vec())
+}
+
+fn require_warrant(admin: &Admin, shown: &Warrant, subject: &impl Encodable) -> Result<(), Rejection> {
+    let fits = |key: &Vec<u8>| warrant::is_genuine(shown, key, admin.config.cluster_id.as_deref(), subject);
+    let is_genuine = admin.config.secrets.current().warrant_keys.iter().any(fits);
+    let refusal = "this node has no secrets.pub that fits the caller's placement_token\n";
+    is_genuine.then_some(()).ok_or_else(|| (StatusCode::FORBIDDEN, refusal.into()))
 }
 
 fn checked(admin: &Admin, spec: Option<PlanSpec>) -> Result<Plan, Rejection> {

@@ -75,6 +75,7 @@ impl Admin {
             .route("/resume", post(resume))
             .route("/upgrade", post(upgrade))
             .route("/retire", post(plans::retire))
+            .route("/prepare-loss", post(plans::prepare_loss))
             .route("/appoint", post(plans::appoint))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
@@ -139,7 +140,12 @@ async fn authorize(
     let token = token_in(request.headers());
     let (name, wanted): (_, fn(&NodeSecrets) -> Option<&TokenDigest>) = match *request.method() {
         Method::GET | Method::HEAD => ("admin_token", |it| Some(&it.admin_token_sha256)),
-        Method::POST if matches!(request.uri().path(), "/check" | "/backup" | "/resume-backup" | "/appoint") => {
+        Method::POST
+            if matches!(
+                request.uri().path(),
+                "/check" | "/backup" | "/resume-backup" | "/appoint" | "/prepare-loss"
+            ) =>
+        {
             ("admin_token", |it| Some(&it.admin_token_sha256))
         }
         Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend" | "/resume" | "/upgrade") => {

@@ -124,7 +124,7 @@ impl Database {
             None => return Ok(()),
         }
         self.write_back_all()?;
-        let mut left = stack.bales();
+        let (mut left, mut steps) = (stack.bales(), 0);
         while !left.is_empty() {
             let is_behind = self.is_behind()?;
             if !self.bales.rest(if is_behind { REST } else { Duration::ZERO }) {
@@ -132,7 +132,12 @@ impl Database {
             }
             if !is_behind {
                 self.unbale_last(stack, &mut left)?;
+                steps += 1;
             }
+        }
+        // Or a crash would bring back as many bales as a write buffer stands for, after the site has come to look them up.
+        if steps > 1 {
+            self.flush()?;
         }
         self.bales.stacks.lock().retain(|&other, has_grown| other != stack || *has_grown);
         Ok(())

@@ -20,7 +20,7 @@ sites = { H = 3, K = 1, L = 1, P = 1 }
 links = { H = { K = 5, L = 5, P = 5 }, K = { L = 5, P = 5 }, L = { P = 5 } }
 report_copies.pools.P = ['H', 'K']
 ";
-/// Their bales are more than one look-up goes through.
+/// Their bales are more than a look-up reads at a time.
 const MANY: u64 = 3000;
 const FEW: u64 = 20;
 
@@ -172,17 +172,32 @@ fn a_port_has_made_rows_of_its_bales_before_it_begins_to_forward() {
     assert_eq!(it.receipts("K", 0).map(|it| it.len() as u64), [MANY, 0]);
 }
 
+#[test]
+fn a_member_that_was_down_makes_rows_of_its_bales_before_it_serves() {
+    let mut it = start("");
+    it.sell(0..MANY);
+    let absent = NodeId { site: it.port("H"), member: 2 };
+    it.cluster.inject(Fault::Kill(absent)).unwrap();
+    it.lose_port("H");
+    it.cluster.inject(Fault::Start(absent, Return::Intact)).unwrap();
+    it.pass_until(|it| it.cluster.status(absent).is_some_and(|it| it.serving));
+    assert_eq!(it.receipts("H", 2).map(|it| it.len() as u64), [MANY, 0]);
+    it.pass(millis(500));
+    assert_eq!(it.repeat("H", 2, MANY), only("!55T05"));
+}
+
 /// As at a node that has just been started with another `accepts_writes`.
 #[cfg(debug_assertions)]
 #[test]
-fn a_look_up_that_was_not_foreseen_searches_a_few_bales_and_has_many_unbaled() {
+fn a_look_up_that_was_not_foreseen_searches_the_bales_and_has_many_unbaled() {
     Mistake::ForeseeNoLookUp.plant(|| {
         for count in [FEW, MANY] {
             let mut it = start("");
             it.sell(0..count);
             it.lose_port("K");
             assert_eq!(it.receipts("K", 0).map(|it| it.len() as u64), [0, count]);
-            assert!(it.repeat("K", 0, 4).is_subset(&(&only("!55T05") | &only("!55T02"))));
+            let session = it.open("K", 0);
+            assert_eq!(it.ask(session, &sale(count, 1)), "SET; UPDATE 1");
             assert_eq!(it.receipts("K", 0)[0].is_empty(), count == FEW);
             assert_eq!(it.repeat("K", 0, count), only("!55T05"));
         }

@@ -17,7 +17,7 @@ use super::from_backup::{Backup, Target};
 use super::gathered::Gathered;
 use super::losses::Losses;
 use super::watch::{Listeners, Watch};
-use super::{Arguments, POLL_INTERVAL, appointing, indexes, list, moved_rows, orphans};
+use super::{Arguments, POLL_INTERVAL, appointing, indexes, list, moved_rows, orphans, preparing};
 use crate::commands::apply::standing::Standing;
 use crate::commands::apply::{nodes, progress};
 use crate::local::Folder;
@@ -129,6 +129,9 @@ impl Job {
             // A removal replaces whatever was waiting for the lost sites.
             if let Some(change) = standing.unfinished.as_ref().filter(|_| *step != Some(RetirementStep::Seal)) {
                 self.follow(&outlook, change.number).await?;
+                continue;
+            }
+            if *step == Some(RetirementStep::Seal) && preparing::index_request_ids(survivors, &self.heirs).await {
                 continue;
             }
             // An earlier run may have gathered the rows without the backup.

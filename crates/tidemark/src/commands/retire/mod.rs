@@ -19,6 +19,7 @@ mod lost_heirs;
 pub mod moved_rows;
 mod orphans;
 mod other_folders;
+mod preparing;
 mod preview;
 mod request_ids;
 mod untraced;

@@ -48,7 +48,7 @@ enum Wait {
     Lane,
     /// The change misstates how far a lost site's stream got here, and so might keep the wrong copy.
     StreamEnd,
-    /// Receipts that it will look up after the switch are still in bales. Unlike the others, this concerns only the leader's own store.
+    /// Receipts that it will look up after the switch are still in bales. Unlike the others, this concerns only the members in reach.
     Bales,
 }
 
@@ -187,7 +187,8 @@ impl Readiness {
         };
         let mut losses = context.change.iter().flat_map(|(change, _)| change.new.placement.losses());
         let end = losses.any(is_misstated).then_some(Wait::StreamEnd);
-        let bales = (context.stage() == Stage::Fill && replica.is_unbaling).then_some(Wait::Bales);
+        let is_unbaling = replica.is_unbaling || replica.is_unbaling_elsewhere;
+        let bales = (context.stage() == Stage::Fill && is_unbaling).then_some(Wait::Bales);
         let own = [lane, end, bales, self.unfed_heir.map(Wait::Feeds)].into_iter().flatten();
         behind.into_iter().map(Wait::Stream).chain(of_sources).chain(own).collect()
     }
