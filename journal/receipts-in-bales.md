@@ -33,8 +33,10 @@ So storing them cost five times as much as carrying them, and the protocol could
 - `Batch::receipts` has those that the site does not look up (`core/src/baling.rs`). The store appends them to an open bale for each issuer and fragment,
   which becomes one row of that fragment at 64 KiB or at the next write-back. So it is dropped, copied in a snapshot and expired like any receipt.
 - A bale is in columns (`core/src/bale.rs`). Bytes that all its receipts of one size share are said once: the role, the parts, the statement's signature, the top of the position.
+  So is a column that repeats another, as when two forms of a fingerprint have the same digest for a call.
   It knows nothing of what is in a receipt, and gives back exactly what it got.
-- A receipt's header has 4 bytes of each digest, where it had 16 (`executor/src/request_id/brief.rs`). Those that a live site compares with its own requests keep the whole, as does a standby's.
+- A receipt's header has 8 bytes of each digest, where it had 16 (`executor/src/request_id/brief.rs`). It first had 4, which would have told one in a billion
+  different requests under a used id that it had committed. A match of any form gives that answer, so all need 8. Those that a live site compares with its own requests keep the whole, as does a standby's.
 - A reseed or a fill unpacks the bales that it passes, and steps over one that is older than it needs.
 - A site that comes to look receipts up has each member's store unbale them, on a thread of its own. A change waits for that at Fill, and
   [`retire` before a lost port's removal](bugs/heir_refuses_own_requests_while_it_unbales.md). A standby never bales its port's.
@@ -52,27 +54,30 @@ On `dense` at 25,000 a second and 32 quiet cores. Times are a booking's p50 and 
 | With bales | 2.9, 6.5; 590 µs | 4.3 to 4.9, 11 to 12; 750 to 770 µs |
 | The same, in a trial whose leaders never count as busy, and so hand no runs to other threads | | 3.75, 11 to 13; 695 µs |
 
-The short digests, and an outline that is worked out only when a receipt needs it, came with the bales and were not timed by themselves.
+The short digests, and an outline that is worked out only when a receipt needs it, came with the bales and were not timed by themselves. The digests then had 4 bytes.
 
-**Disk.** The store's files at one node, after 50 s at 16,000 a second, which is 437,000 writes in the network. One run each, and none longer.
+**Disk.** `dense` with one node a port, at 1,500 a second on six shared cores. The nodes were stopped after 40 s, and again after 190 s more, which made 158,000 writes in the network.
+These are the bytes that RocksDB's files have under the keys of ids and receipts, at the two moments. One run.
 
-| port | with no id | with ids | for each write anywhere | before |
-| --- | --- | --- | --- | --- |
-| ZADUR, two nodes | 12.8 and 13.0 MB | 24.2 and 24.9 MB | 26 and 27 bytes | 77 |
-| GRPIR | 13.5 | 25.3 | 27 | |
-| CNSHA, which makes 16% of the writes | 21.7 | 44.2 | 51 | 118 |
+| port | receipts | its own ids | growth for each write anywhere | with digests of 4 bytes | as rows |
+| --- | --- | --- | --- | --- | --- |
+| ZADUR | 1.23 to 6.29 MB | 0.06 to 0.31 MB | 34 bytes | 26 | 77 |
+| GRPIR | 1.23 to 6.44 | 0.09 to 0.51 | 36 | 27 | |
+| USNYC | 1.35 to 6.92 | 0.19 to 0.98 | 40 | | |
+| CNSHA, which makes 16% of the writes | 1.74 to 8.94 | 0.52 to 2.75 | 60 | 51 | 118 |
 
-Without a port's own ids that is about 25 bytes. A store that was given 20 million receipts like a booking's had 32 bytes for each.
+The last two columns are from other runs. That with 4 bytes compared whole stores with and without ids, after 50 s at 16,000 a second.
+The smallest ports' receipts alone grew by 32 bytes for each write. Beyond that, CNSHA has about 200 for each of its own.
 
 ## What it costs
 
-That store took 71 s to unbale them, on a busy machine, and then had 90 bytes for each. So the heir of a port that has run at its peak for a day, with 200 million ids,
+That store took 71 s to unbale them, on a busy machine, and then had 90 bytes for each, with digests of 4 bytes. We reckon 105 with those of 8. So the heir of a port that has run at its peak for a day, with 200 million ids,
 waits 12 minutes or more before the lost port is removed. That is extrapolated, and compactions will make it worse. A standby waits for nothing.
 
 ## What stands in the way
 
-**The aim for the disk was 15 bytes, and a UUID alone has 16.** The three digests take 12, and the position 3 or 4.
-A hash of 8 bytes in place of the id would still leave 23. Backups carry ids by name, so every restored site would have to seek each new id under its hash too,
+**The aim for the disk was 15 bytes, and a UUID alone has 16.** Three different digests take 24, and the position 3 or 4.
+A hash of 8 bytes in place of the id would still leave 35. Backups carry ids by name, so every restored site would have to seek each new id under its hash too,
 and among 200 million ids about one takeover in 500 would refuse an innocent request. To reach 15, the digests would have to share 4 bytes,
 and then one in some thousands of different requests under a used id would be told that it has committed. Neither was built.
 

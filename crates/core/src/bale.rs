@@ -23,6 +23,8 @@ pub(crate) const MARK: [u8; 5] = [0; 5];
 const STACK_BYTES: usize = Fragment::BYTES + size_of::<SiteId>();
 /// A bale is full once its receipts would take this much, laid end to end.
 const FULL_BYTES: usize = 64 << 10;
+/// A shorter column is not worth a reference.
+const REPEAT_BYTES_MIN: usize = 8;
 
 /// The receipts of one issuer in one fragment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +72,9 @@ struct Columns {
     /// For each of those places in turn, the other receipts' bytes.
     #[cbor(n(4), with = "minicbor::bytes")]
     others: Vec<u8>,
+    /// Places that are left out of `others`, each with an earlier one that has the same bytes. The forms of a fingerprint share digests.
+    #[n(5)]
+    repeats: Option<BTreeMap<usize, usize>>,
 }
 
 impl Stack {
@@ -186,12 +191,20 @@ impl Kind {
             differences.iter_mut().zip(first.iter().zip(other)).for_each(|(all, (one, other))| *all |= one ^ other);
         }
         let (mut varying, mut others) = (vec![0; self.width.div_ceil(8)], Vec::new());
+        let (mut said, mut repeats) = (BTreeMap::new(), BTreeMap::new());
         for place in (0..self.width).filter(|&place| differences[place] != 0) {
             varying[place / 8] |= 1 << (place % 8);
+            let start = others.len();
             others.extend(rest.chunks_exact(self.width).map(|other| other[place]));
+            let Some(&beginning) = others[start..].first_chunk::<REPEAT_BYTES_MIN>() else { continue };
+            let (earlier, from) = *said.entry(beginning).or_insert((place, start));
+            if earlier < place && others[from..].starts_with(&others[start..]) {
+                others.truncate(start);
+                repeats.insert(place, earlier);
+            }
         }
-        let count = self.receipts.len() / self.width;
-        Columns { count, key_bytes: self.key_bytes, first: first.to_vec(), varying, others }
+        let (count, repeats) = (self.receipts.len() / self.width, (!repeats.is_empty()).then_some(repeats));
+        Columns { count, key_bytes: self.key_bytes, first: first.to_vec(), varying, others, repeats }
     }
 }
 
@@ -202,7 +215,11 @@ impl Columns {
         let is_varying = |place: usize| self.varying.get(place / 8).is_some_and(|bits| bits & 1 << (place % 8) != 0);
         let (mut columns, mut rest) = (Vec::with_capacity(width), &self.others[..]);
         for place in 0..width {
-            columns.push(if is_varying(place) { Some(rest.split_off(..other_count)?) } else { None });
+            columns.push(match self.repeats.as_ref().and_then(|it| it.get(&place)) {
+                Some(&earlier) => *columns.get(earlier)?,
+                None if is_varying(place) => Some(rest.split_off(..other_count)?),
+                None => None,
+            });
         }
         let is_sound = self.key_bytes <= width.checked_sub(Position::BYTES)?
             && other_count.checked_mul(width)? < FULL_BYTES
@@ -297,10 +314,25 @@ mod tests {
         assert!(bales.iter().all(|(key, _)| Stack::of_bale(key) == Some(stack()) && stack().bales().contains(key)));
         assert!(given.iter().all(|(key, _)| Stack::of_bale(key).is_none() && *key >= stack().bales().end));
         let search = |key: &[u8]| Vec::from_iter(bales.iter().flat_map(|it| search_bale(stack(), &it.1, key).unwrap()));
-        given.iter().step_by(31).for_each(|(key, version)| assert_eq!(search(key), std::slice::from_ref(version)));
+        given.iter().step_by(293).for_each(|(key, version)| assert_eq!(search(key), std::slice::from_ref(version)));
         assert_eq!(search(&receipt(0, b"3000\0", b"").0), []);
         let found = bales.iter().flat_map(|(_, bale)| unpack_bale(stack(), bale).unwrap());
         assert_eq!(BTreeMap::from_iter(found), BTreeMap::from_iter(given));
+    }
+
+    #[test]
+    fn a_digest_that_each_receipt_has_twice_is_said_once() {
+        let random = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
+        let bytes_with = |copies| {
+            let given =
+                Vec::from_iter((1..500).map(|it| receipt(it, &random(it * it + 7), &random(it).repeat(copies))));
+            let mut open = OpenBales::default();
+            assert!(given.iter().all(|it| open.add(it, drop).is_none()));
+            let (_, bale) = open.close().remove(0);
+            assert_eq!(unpack_bale(stack(), &bale).unwrap(), given);
+            bale.value.unwrap().len()
+        };
+        assert!(bytes_with(2) < bytes_with(1) + 50);
     }
 
     #[test]

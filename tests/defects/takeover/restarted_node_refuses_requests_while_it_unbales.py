@@ -9,7 +9,6 @@ for a handover, for a loss, and for the loss of that heir in turn.
 
 import collections
 import itertools
-import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -76,9 +75,10 @@ def outcomes(case):
         must(folder, "fault", "kill", absent["name"]), time.sleep(3)
         told = beside(changes[case], sites["H"], "H")
         with ThreadPoolExecutor(1) as pool:
-            pool.submit(must, folder, "up", "--detach", "--stop-with", str(os.getpid()))
+            starting = pool.submit(must, folder, "fault", "start", absent["name"])
             back = connect_node(sites["H"], absent, 60)
             told.update(new_request(back, "P") for _ in range(50))
+            starting.result()
         repeats = {attempt(connect_node(sites["H"], absent), request) for request in sold}
         if case == "loss":
             told += beside(lambda: lose(folder, "H", "S"), sites["S"], "S")

@@ -1,7 +1,7 @@
 //! The brief form of a header, which every holder keeps for a day in its request's receipt.
 //!
-//! Its fingerprints have only the start of each digest. The id itself is kept whole, so a repeat is always found. The digests only tell
-//! it from another request under the same id, and fail to for about one in a billion of those.
+//! Its fingerprints have only the first 64 bits of each digest, like an outline. The id itself is kept whole, so a repeat is always found.
+//! The digests only tell it from another request under the same id.
 
 use minicbor::data::Type;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
@@ -9,7 +9,7 @@ use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use super::{Fingerprint, Header, RequestId, WithDropped};
 use crate::program::Digest;
 
-const KEPT_BYTES: usize = 4;
+const KEPT_BYTES: usize = 8;
 
 impl Fingerprint {
     /// The rest of each digest is then zero.

@@ -98,8 +98,8 @@ fn a_holder_has_no_row_for_another_ports_request_and_few_bytes() {
         let full = Vec::from_iter(baled.iter().filter_map(|receipt| open.add(receipt, drop)));
         let bales = full.into_iter().chain(open.close());
         let bytes: usize = bales.map(|(key, bale)| key.len() + bale.value.unwrap().len()).sum();
-        // The id takes 16, two digests 8, and the position 3.
-        assert!(bytes as u64 <= 29 * MANY, "{bytes} bytes at {site}");
+        // The id takes 16, two digests 16, and the position 3.
+        assert!(bytes as u64 <= 37 * MANY, "{bytes} bytes at {site}");
     }
 }
 
