@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Request;
+
 use tidemark_base::PerWorkload;
 
 #[derive(Clone, Debug)]
@@ -69,5 +71,13 @@ impl Default for Limits {
             prefetch_from: 500,
             prefetch_from_work: Duration::from_millis(33),
         }
+    }
+}
+
+impl Limits {
+    /// The last places are kept for blocks that are under way, whose work would be lost with a refusal.
+    pub(crate) fn requests_max_for(&self, request: &Request) -> usize {
+        let is_under_way = request.is_under_way || request.queueing.is_some();
+        self.requests_max - if is_under_way { 0 } else { self.requests_max / 16 }
     }
 }

@@ -266,6 +266,49 @@ fn without_leaving_behind_a_site_below_a_lost_one_gives_up_its_fences() -> Scrip
     cluster.finish().map(drop)
 }
 
+#[test]
+fn writes_that_queue_for_one_row_do_not_have_others_shed() -> Script {
+    let mut cluster = start_with(mix())?;
+    let (notes, node) = (cluster.place("notes", "TOP"), leader(&cluster, TOP));
+    let Place::Fixed(fragment) = notes else { unreachable!("the table always exists") };
+    // They are a crowd, and each keeps its place for a second.
+    for locker in 0..120 {
+        cluster.submit_queueing(node, Vec::new(), Some(Queueing::Join(LockerId(locker), vec![fragment.key(&[0])])))?;
+        cluster.run_for(millis(1))?;
+    }
+    for (number, _) in offer(&mut cluster, 300, |_| vec![(TOP, vec![Op::put(notes, 1)])])? {
+        // A strain would have the doors hold them back.
+        let outcome = cluster.await_outcome(number)?;
+        assert!(matches!(&outcome, Outcome::Finished(it) if it.strain.is_none()), "{outcome:?}");
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn blocks_under_way_are_shed_last() -> Script {
+    let mut mix = mix();
+    mix.tuning.limits.requests_max = 32;
+    let mut cluster = start_with(mix)?;
+    let (notes, node) = (cluster.place("notes", "TOP"), leader(&cluster, TOP));
+    let Place::Fixed(fragment) = notes else { unreachable!("the table always exists") };
+    let join = |locker, key| Some(Queueing::Join(LockerId(locker), vec![fragment.key(&[key])]));
+    // One gets the row, and 30 wait.
+    for locker in 0..31 {
+        cluster.submit_queueing(node, Vec::new(), join(locker, 0))?;
+        cluster.run_for(millis(2))?;
+    }
+    // The first is refused by its own node, and the second by the leader.
+    for node in [node, NodeId { member: (node.member + 1) % 3, ..node }] {
+        let new = cluster.submit(node, vec![Op::put(notes, 1)])?;
+        let outcome = cluster.await_outcome(new)?;
+        assert!(matches!(outcome, Outcome::Refused(Refusal::Overloaded)), "{outcome:?}");
+    }
+    let block = cluster.submit_queueing(node, Vec::new(), join(31, 2))?;
+    let outcome = cluster.await_outcome(block)?;
+    assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+    cluster.finish().map(drop)
+}
+
 /// Sends what `load` gives for each step, 10 ms apart, and returns each transaction with when it was sent.
 fn offer(
     cluster: &mut Simulation,

@@ -226,7 +226,7 @@ impl Scheduler {
     /// The nodes' doors keep the excess from coming this far.
     fn admits(&mut self, now: Moment, request: &Request) -> bool {
         let is_admitted = self.row_queues.admits(now, request, self.strain.has_lately_queued(now))
-            && self.transactions.len() < self.context.tuning.limits.requests_max;
+            && self.transactions.len() < self.context.tuning.limits.requests_max_for(request);
         self.shed += u64::from(!is_admitted);
         is_admitted
     }
