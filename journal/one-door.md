@@ -11,6 +11,7 @@ for load: the site's door, two sorts of door for a kind, the client threads' she
 | --- | --- | --- | --- |
 | What is a queue? | 20 ms of work at the leader; most probes 5 ms late. | A stage has not once got to the end of its work in 100 ms, or 200 for a client thread. | A limit that ends shorter spells leaves the stage idle. This one cannot, so a load that fits gets through. |
 | Who is limited? | Everyone, and wide or slow kinds more. | The kinds that ask the most of that stage, as many as make up a fifth of what it does. | It goes by what is *offered*, so a flood gives way to an ordinary kind that has up to 80% of the site. |
+| At which nodes? | All. | Those that ask for half of an even share of all the leader's work, or more. | At first each door [saw only its own node](bugs/flood_at_one_node_refuses_light_blocks_at_another.md), and the simulator's load was always even. |
 | What does a kind cost? | Wide or not, for good. | A mean of its units and rows, which a strained leader puts in each answer. For the client threads, its statements after the first. | A refusal costs those threads as much as a single call does. |
 | When is a line refused? | Waits over 0.2 s for a second. | Over 0.4 s for a second in which the backlog has not shrunk. | After a stall the waits are long and falling. |
 | Who refuses reads? | Shedding. | Nobody. | Each connection has one statement under way, so their queue is bounded, and a refusal saves next to nothing. |
@@ -20,10 +21,11 @@ We also weighed fair queueing, with one limit and equal shares of it. A flood wo
 ## What the simulator asserts
 
 `crates/simulator/tests/overload` has two ports of three nodes, with real sessions. Each node has a core thread and a client thread, at about a tenth of real speed. A seed draws calls, blocks, wide writes or reads; no stalls,
-stalls of 15 to 30 ms for half of the time, or a host that stops for 50 to 200 ms each second; and a surge of 1.3 to 3 times. The best is measured in the same run, by crowds that pass no door. CI runs 12 seeds, and seven cases beside them.
+stalls of 15 to 30 ms for half of the time, or a host that stops for 50 to 200 ms each second; and a surge of 1.3 to 3 times. The best is measured in the same run, by crowds that pass no door. CI runs 12 seeds, and eleven cases beside them.
 
 In two runs of 120 seeds nothing was refused at 80% of the best, no light kind or other port was refused, and no limit was left after 3 s. **Three seeds in each did only 86 to 90% of the best,** all at a hub that is stopped for half of the time.
 The slow kinds were then counted for only 3 and 4 s, and are now for 10. **On the last build 117 of the 120 pass,** so the long form fails. All three have such a hub: seed 64 does 87% of its best, 66 has a limit left after 3 s, and 101 refuses 46 blocks over a second after its surge.
+Since doors have gone by all of the leader's work, and waits have had bounds, 116 pass. Seed 64 is as it was, and 17 has a limit left. At the onset of their surges, 22 and 102 keep a light write for 1.05 and 0.62 s, where 0.6 is allowed.
 
 ## What each change gains
 

@@ -289,6 +289,9 @@ pub struct Strain {
     /// What this one has cost, so that the node can tell which kinds are to blame.
     #[n(4)]
     pub work: Option<u32>,
+    /// All that the leader does in a second, whoever has caused it, divided by the number of its site's nodes.
+    #[n(5)]
+    pub work_per_node: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -22,6 +22,9 @@ const BLAMED_SHARE: f32 = 0.2;
 const NEARLY: f32 = 0.75;
 /// But none that asks less than this share of both what the stage does and what the first asks.
 const SLIGHT: f32 = 0.1;
+/// The leader's work also comes through other nodes and from other sites. None is to blame at a node whose kinds together ask less than
+/// this much of an even share. If the work comes through the site's nodes, some node always asks more.
+const BYSTANDING: f32 = 0.5;
 
 /// A role and a first statement. None stands for all that come while there are too many kinds.
 pub type Key = Option<(Option<u32>, StatementShape)>;
@@ -46,6 +49,8 @@ pub struct State {
     signs: [Sign; 3],
     /// The node's, and how many there had been at the last beat.
     statements: (Rate, u32),
+    /// What the leader last said of [all its work](tidemark_core::Strain::work_per_node). An earlier release says nothing.
+    work_per_node: f32,
     judged_at: Moment,
     has_beats: bool,
 }
@@ -101,6 +106,9 @@ impl State {
 
     pub fn note_answer(&mut self, now: Moment, place: Place, answer: &Finished) {
         let strain = answer.strain.unwrap_or_default();
+        if strain.of_site {
+            self.work_per_node = strain.work_per_node.unwrap_or_default() as f32;
+        }
         // Those that have waited for other sites run in batches, and the leader allows for that. So theirs is no sign that all is well.
         if strain.of_site || answer.waited_for.is_empty() {
             self.note(Stage::Leader, strain.of_site);
@@ -170,6 +178,9 @@ impl State {
     fn least_blamed(&self, stage: Stage) -> Option<f32> {
         let work = |kind: &Kind| (kind.offered.mean * kind.cost(stage), kind.done.mean * kind.cost(stage));
         let mut shares = Vec::from_iter(self.kinds.values().map(work));
+        if stage == Stage::Leader && shares.iter().map(|it| it.0).sum::<f32>() < BYSTANDING * self.work_per_node {
+            return None;
+        }
         shares.sort_by(|first, second| second.0.total_cmp(&first.0));
         let mut whole: f32 = shares.iter().map(|(_, done)| done).sum();
         if stage == Stage::ClientThreads {

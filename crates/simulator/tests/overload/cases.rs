@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::traffic::{Crowd, Demand, Tally, Traffic, Work};
+use crate::traffic::{Crowd, Demand, PAUSE, Tally, Traffic, Work};
 use crate::{LEAST_DONE, crowds};
 
 /// What the hub's main crowd gets done in a second, with no door.
@@ -96,4 +96,54 @@ fn wide_writes_give_way_to_the_bookings_of_their_own_port() {
     ];
     let tallies = traffic.offer(&crowds, 8000);
     assert!(has_no_errors(&tallies[1..]) && !tallies[0].errors.is_empty(), "{tallies:?}");
+}
+
+/// Gives the tally of the `flood`, once light blocks at these `members` of the hub have got through beside it.
+fn flood_beside_light_blocks(flood: &[Crowd], members: &[u8]) -> Tally {
+    let mut traffic = Traffic::start(0);
+    let desks = |&member| Crowd { port: "HUB", work: Work::SlowBlocks, demand: Demand::PerSecondAt(member, 40.0) };
+    let crowds = Vec::from_iter(flood.iter().copied().chain(members.iter().map(desks)));
+    let [onset, mut tallies] = [2500, 8000].map(|millis| traffic.offer(&crowds, millis));
+    assert!(has_no_errors(&onset[flood.len()..]), "{onset:?}");
+    let desks = &tallies[flood.len()..];
+    let is_prompt = |it: &Tally| it.done > 250 && it.longest < 2 * PAUSE;
+    assert!(has_no_errors(desks) && desks.iter().all(is_prompt), "{tallies:?}");
+    tallies.swap_remove(0)
+}
+
+fn wide_writes_at(member: u8, rate: f64) -> Crowd {
+    Crowd { port: "HUB", work: Work::WideWrites, demand: Demand::PerSecondAt(member, rate) }
+}
+
+#[test]
+fn a_flood_at_one_node_holds_back_no_light_blocks_at_any() {
+    let flood = flood_beside_light_blocks(&[wide_writes_at(0, 200.0)], &[0, 1, 2]);
+    assert!(flood.errors.keys().eq(["53T01"]), "{flood:?}");
+}
+
+#[test]
+fn unequal_floods_at_two_nodes_hold_back_no_light_blocks_at_the_third() {
+    let flood = flood_beside_light_blocks(&[wide_writes_at(1, 150.0), wide_writes_at(2, 60.0)], &[0]);
+    assert!(flood.errors.keys().eq(["53T01"]), "{flood:?}");
+}
+
+#[test]
+fn a_forwarded_flood_holds_back_no_light_blocks_at_its_owner() {
+    let crowd = Crowd { port: "SPOKE", work: Work::WideWritesForHub, demand: Demand::Patient(300) };
+    let flood = flood_beside_light_blocks(&[crowd], &[0, 1, 2]);
+    assert!(flood.done > 500, "{flood:?}");
+}
+
+/// About 120 are under way at a time.
+#[test]
+fn what_is_only_slow_meets_no_limit() {
+    let mut traffic = Traffic::start(0);
+    let crowds = [Crowd { port: "HUB", work: Work::SlowBlocks, demand: Demand::PerSecond(300.0) }];
+    traffic.offer(&crowds, 500);
+    for _ in 0..10 {
+        let tallies = traffic.offer(&crowds, 500);
+        assert!(has_no_errors(&tallies) && tallies[0].done > 100, "{tallies:?}");
+        assert!(tallies[0].longest < PAUSE + Duration::from_millis(100), "{tallies:?}");
+        assert!(!traffic.cluster.has_limit_at_a_door());
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! - Below capacity nothing is refused.
 //! - Above it the hub does 90% of its best, and only those who cause the excess are refused.
+//! - No wait is long, but for the excess and beside a flood of reads. Those end within 2 s.
 //! - Three seconds after the load falls no limit is left.
 //!
 //! The best is measured in the same run, by crowds that no door holds back. `TIDEMARK_OVERLOAD_SEEDS=0..600` is the long form.
@@ -101,6 +102,12 @@ fn run(seed: u64) -> Vec<String> {
         wrong.push(format!("the excess got {:?}", lasting[0].errors));
     }
     let longest = [&fitting[0], &onset[1], &lasting[0], &lasting[1], &lasting[2]].map(|it| it.longest.as_millis());
+    // Reads slow all of their node's clients. Otherwise only the excess waits for long, and no longer than its line allows.
+    let beside = if work == Work::Reads { 2000 } else { 600 };
+    let bounds = [500, beside, 2000, beside, 200];
+    if longest.iter().zip(bounds).any(|(&wait, bound)| wait > bound) {
+        wrong.push(format!("the longest waits are {longest:?} ms, where they may be {bounds:?}"));
+    }
     let stalls = stalls.map(|it| (it.length, it.period));
     println!(
         "{seed}: {work:?} {stalls:?}, best {rates:.0?}; at {surge:.1} times that it does {done:.2}; longest {longest:?}"

@@ -1,6 +1,6 @@
 //! Crowds of real sessions at two ports whose threads take time, and the stalls of those ports' machines.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ const COSTS: Costs = Costs {
 /// So a turn is as short as the real one.
 const UNITS_PER_TURN: u64 = 6000;
 const TERMINALS_MAX: usize = 1500;
+/// Before each query of a slow block but the first.
+pub const PAUSE: Duration = Duration::from_millis(400);
 const STEP: Duration = Duration::from_millis(1);
 
 /// What a crowd sends.
@@ -55,6 +57,10 @@ pub enum Work {
     Blocks,
     /// They are copied at the other port.
     WideWrites,
+    /// The same, for the hub's rows, from wherever they are sent.
+    WideWritesForHub,
+    /// Light blocks, which spend their time at the client.
+    SlowBlocks,
     /// They fill the clients' threads, and pass no door.
     Reads,
     /// A light write, of a kind of its own.
@@ -67,6 +73,8 @@ pub enum Work {
 pub enum Demand {
     /// They come at random, whatever the answers are.
     PerSecond(f64),
+    /// The same, but all through this member of the port.
+    PerSecondAt(u8, f64),
     /// So many each send the next when they have an answer.
     Patient(usize),
     /// The same, but they go ahead of any line at the door.
@@ -96,8 +104,8 @@ pub struct Tally {
     pub longest: Duration,
 }
 
-/// The terminals of a port that have one sort of demand.
-type Pool = (&'static str, Discriminant<Demand>);
+/// The terminals of a port that have one sort of demand, and their member if they keep to one.
+type Pool = (&'static str, Discriminant<Demand>, Option<u8>);
 
 struct Terminal {
     session: ScriptedSession,
@@ -107,6 +115,7 @@ struct Terminal {
     /// In reverse.
     unsent: Vec<String>,
     error: Option<String>,
+    is_slow: bool,
 }
 
 pub struct Traffic {
@@ -118,6 +127,8 @@ pub struct Traffic {
     idle: HashMap<Pool, Vec<ScriptedSession>>,
     /// By crowd.
     under_way: BTreeMap<usize, usize>,
+    /// The busy terminals that pause, by when they go on.
+    pausing: BTreeSet<(Duration, usize)>,
     faults: BTreeMap<Duration, Vec<Fault>>,
     stalls_drawn_until: Duration,
     sent: u64,
@@ -141,6 +152,10 @@ impl Work {
                     "UPDATE tariffs SET price = {number} WHERE port = '{port}' AND sheet = {}",
                     number % SHEETS
                 )]
+            }
+            Self::WideWritesForHub => Self::WideWrites.queries("HUB", number),
+            Self::SlowBlocks => {
+                vec![format!("BEGIN; {read}"), format!("{}; COMMIT", Self::Notes.queries(port, number)[0])]
             }
             Self::Reads => vec![read],
             Self::Notes => vec![format!("INSERT INTO notes VALUES ('{port}', {number})")],
@@ -166,9 +181,9 @@ impl Traffic {
             assert!(cluster.replies(session).is_some_and(|it| !it.contains('!')), "{:?}", cluster.replies(session));
         }
         cluster.take_answered();
-        let (busy, idle, under_way, faults, stalls_drawn_until) = Default::default();
+        let (busy, idle, under_way, pausing, faults, stalls_drawn_until) = Default::default();
         let dice = ChaCha8Rng::seed_from_u64(seed);
-        Self { cluster, stalls: None, dice, busy, idle, under_way, faults, stalls_drawn_until, sent: 0 }
+        Self { cluster, stalls: None, dice, busy, idle, under_way, pausing, faults, stalls_drawn_until, sent: 0 }
     }
 
     /// A crowd must keep its place in the list from one call to the next.
@@ -179,10 +194,17 @@ impl Traffic {
             for (index, crowd) in crowds.iter().enumerate() {
                 let under_way = self.under_way.get(&index).copied().unwrap_or_default();
                 let count = match crowd.demand {
-                    Demand::PerSecond(rate) => (0..32).filter(|_| self.dice.random_bool(rate / 32_000.0)).count(),
+                    Demand::PerSecond(rate) | Demand::PerSecondAt(_, rate) => {
+                        (0..32).filter(|_| self.dice.random_bool(rate / 32_000.0)).count()
+                    }
                     Demand::Patient(count) | Demand::Unhindered(count) => count.saturating_sub(under_way),
                 };
                 (0..count.min(TERMINALS_MAX - under_way)).for_each(|_| self.begin(index, crowd));
+            }
+            while let Some(&(_, number)) = self.pausing.first().filter(|it| it.0 <= self.cluster.now()) {
+                self.pausing.pop_first();
+                let terminal = self.busy.get_mut(&number).unwrap();
+                self.cluster.send_query(terminal.session, &terminal.unsent.pop().unwrap()).unwrap();
             }
             self.cluster.run_for(STEP).unwrap();
             self.cluster.take_answered().into_iter().for_each(|number| self.go_on(number, &mut tallies));
@@ -203,7 +225,8 @@ impl Traffic {
 
     fn begin(&mut self, index: usize, crowd: &Crowd) {
         self.sent += 1;
-        let pool = (crowd.port, discriminant(&crowd.demand));
+        let member = if let Demand::PerSecondAt(member, _) = crowd.demand { Some(member) } else { None };
+        let pool = (crowd.port, discriminant(&crowd.demand), member);
         let idle = self.idle.entry(pool).or_default();
         // A few spare ones keep the load even over the nodes.
         while idle.len() < if let Demand::Patient(_) = crowd.demand { 1 } else { 30 } {
@@ -212,6 +235,7 @@ impl Traffic {
                 .nodes()
                 .into_iter()
                 .filter(|it| self.cluster.placement().site_name(it.site) == crowd.port)
+                .filter(|it| member.is_none_or(|member| it.member == member))
                 .collect::<Vec<_>>()
             {
                 idle.push(self.cluster.open_session(node));
@@ -226,7 +250,9 @@ impl Traffic {
         let mut unsent = crowd.work.queries(crowd.port, self.sent);
         unsent.reverse();
         self.cluster.send_query(session, &unsent.pop().unwrap()).unwrap();
-        let terminal = Terminal { session, pool, crowd: index, began: self.cluster.now(), unsent, error: None };
+        let is_slow = crowd.work == Work::SlowBlocks;
+        let terminal =
+            Terminal { session, pool, crowd: index, began: self.cluster.now(), unsent, error: None, is_slow };
         self.busy.insert(session.number(), terminal);
         *self.under_way.entry(index).or_default() += 1;
     }
@@ -236,6 +262,10 @@ impl Traffic {
         if let Some((_, code)) = self.cluster.replies(terminal.session).unwrap().split_once('!') {
             terminal.error = Some(code.into());
             terminal.unsent = Vec::from_iter((!terminal.unsent.is_empty()).then(|| "ROLLBACK".into()));
+        }
+        if terminal.is_slow && !terminal.unsent.is_empty() {
+            self.pausing.insert((self.cluster.now() + PAUSE, number));
+            return;
         }
         if let Some(query) = terminal.unsent.pop() {
             return self.cluster.send_query(terminal.session, &query).unwrap();

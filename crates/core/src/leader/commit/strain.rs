@@ -75,6 +75,11 @@ impl RecentSum {
         self.0 += count;
         self.0
     }
+
+    /// At a steady rate, a halving leaves what comes in half a second.
+    fn per_second(&mut self, now: Moment) -> u64 {
+        self.add(now, 0) * 1000 / (500 + now.since(self.1).as_millis() as u64)
+    }
 }
 
 impl Gauge {
@@ -170,7 +175,13 @@ impl Gauge {
             of_wide,
             is_wide,
             work: work.try_into().ok(),
+            work_per_node: Some(self.work_per_node(env)),
         })
+    }
+
+    fn work_per_node(&mut self, env: &Environment) -> u64 {
+        let nodes = env.view.context.placement().nodes(env.view.site()).count().max(1);
+        (self.own_work.per_second(env.now) + self.copied_work.per_second(env.now)) / nodes as u64
     }
 
     /// A wait in a row's line or for a window does not count. Those have limits of their own, and a hot row or a late partner must not
