@@ -184,6 +184,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [More ports, real delays and drifting clocks](growth.md), and [paying for traffic, not for edges](paying-for-traffic.md); [what a hundred ports cost](a-hundred-ports.md), and [what their edges need](calls-and-echoes.md); [cycles when CPU is short](cycles.md), and [those timed together with blocks](all-the-changes-together.md); [what wakes a node](wake-ups-by-cause.md), and [what a replan waits for](late-reports.md)
 - [Format 12 against the last release: every run](format-12-against-the-release.md)
 - [The commit path after the fixes since `d35c3701`](the-commit-path-timed-again.md)
+- [The work on request ids and hot rows, timed against `d35c3701`](speed-against-the-release.md)
 - [Watching a cluster](watching.md), [seeing and stopping what runs](seeing-what-runs.md), and [accounting for each statement](accounting-for-statements.md)
 - [Replacing secrets with no outage](rotating-secrets.md)
 - [A manual with one topic a page](the-manual.md), and [seven known issues that became stated limits](limits-of-the-design.md)
