@@ -134,10 +134,9 @@ impl View {
         self.frontier.has_late_lane() && self.other_writers(fragment).any(is_exact)
     }
 
-    /// Whether its writers' late marks are recent enough to wait for. Were blocks to do without a window as soon as those are late, their
-    /// retries would make the clocks stand, and keep the marks late.
+    /// Whether its writers' late marks come as they should.
     pub fn keeps_up_with(&self, now: Moment, fragment: Fragment) -> bool {
-        self.has_late_marks(fragment, (self.time.at(now) - self.context.tuning.timeouts.wait_max).next())
+        self.has_late_marks(fragment, (self.time.at(now) - self.context.tuning.timeouts.stall).next())
     }
 
     /// Whether they have all got to `tick`.

@@ -48,9 +48,8 @@ const WAIT_MAX: Duration = Duration::from_millis(800);
 /// ...if windows have closed on this many that wait for one of its rows, or at its node.
 const CROWD_FOR_ROW: usize = 16;
 const CROWD_AT_NODE: usize = 48;
-/// Any that a window has closed on is refused after this long, and so is one of a crowd at its node that waits for late marks. Its node would
-/// soon go on without a window, and its retries would make the clock stand.
-const LAST_CHANCE: Duration = Duration::from_millis(1300);
+/// Any that a window has closed on is refused after this long. Its node would soon go on without a window, and its retries would make the clock stand.
+const WAIT_MAX_IN_NO_CROWD: Duration = Duration::from_millis(1300);
 
 pub(in crate::leader) struct Windows {
     context: Arc<Context>,
@@ -241,13 +240,13 @@ impl Windows {
     pub fn crowds_out(&self, now: Moment, it: &Transaction) -> bool {
         let is_crowded = |rows| self.crowds_for(rows).any(|crowd| crowd.left_behind >= CROWD_FOR_ROW);
         let waited = now.since(it.received);
-        let node = || self.nodes[&it.origin.member];
+        let is_at_crowded_node = || self.nodes[&it.origin.member].left_behind >= CROWD_AT_NODE;
         waited > WAIT_MAX
             && match &it.window {
                 Some(window) => {
                     is_crowded(&window.rows)
-                        || window.is_left_behind && window.kept_at_node.is_some() && node().left_behind >= CROWD_AT_NODE
-                        || waited > LAST_CHANCE && (window.is_left_behind || node().waiting >= CROWD_AT_NODE)
+                        || window.is_left_behind
+                            && (window.kept_at_node.is_some() && is_at_crowded_node() || waited > WAIT_MAX_IN_NO_CROWD)
                 }
                 None => it.joining().is_some_and(|(_, rows)| is_crowded(rows)),
             }
