@@ -35,7 +35,7 @@ These machines were poor. One follower had 7 to 41% stolen, the other was half a
 | a day's, 4,096 MiB | **17, 117** | none | 1.41 | 1,056 MiB |
 
 Two earlier runs at 1,280 MiB had the leader on the slow machine. They refused 11 and 35%, and have no control.
-The stores stayed at 17.1 to 17.8 GB through 40 minutes, and the invariants held in every run.
+The stores stayed at 17.1 to 17.8 GB through half an hour, and the invariants held in every run.
 
 The likely cause is that the ids' filters take 250 MB, where that budget has a block cache of 280. Many look-ups then read the disk. We inferred that from the larger budget, in one run with a longer warm-up, and did not count the misses.
 

@@ -1,5 +1,7 @@
 # The full size with request ids
 
+**With an id on every write, a history among 100 ports kept all 17 promises beside faults.** A booking's p99 was 117 and 293 ms, against 94 with no ids. Blocks beside starved machines fare worse than in `d35c3701`.
+
 ## The questions
 
 [The last run at full size](full-size-again.md) sent no request ids, although the manual tells every application to. One machine has no room for a billion records, and is full before blocks reach the peak. So only more machines can say:
@@ -47,3 +49,42 @@ By reading, a store under 224 MiB has only one level, so every fourth flush rewr
 It made 111,522 attempts on the lists and 35,860 on counters. **The judge found all 17 promises kept,** in 444,515 checks for lost writes and 91,096 for requests that take effect once. No error was planted in this record.
 
 The invariants held afterwards. The ports with no fault refused 1,411 of about 947,000 bookings, or 0.15%, and 1,273 of those were at the starved hub.
+
+## Blocks on 14 machines
+
+**Beside two starved machines `orm` collapses in both builds, and worse in the new one.** `dense` ran at 25,000 a second on the 14 large machines. Those of AEJEA and LKCMB had 41 to 56% stolen in every run, and the others up to 27%.
+The plain builds took turns, each time on a new cluster, for 14 s after 6. The last pair ran for 45 s, with a history recorded beside it.
+
+| | bookings refused or unfinished | their median, ms | retries a second | copies' age, p50 |
+| --- | --- | --- | --- | --- |
+| `d35c3701` | 27, 39, 31% | 1,341, 1,696, 1,406 | 2,200, 1,700, 2,100 | 446 in the first |
+| `232d7e34` | **42, 39, 48, 52%** | 3,062, 2,765, 9,380, never | 2,800, 3,000, 2,900, 3,100 | 588 and 641 in the first two |
+
+Our time limit cut off one more run of the old build before its report, and the check of the invariants after its first. They held in the other six.
+Neither history had an anomaly, in 6,407 and 5,598 attempts. They had no faults, so the promise about unreachable sites was not tested.
+
+[On one quiet machine](speed-against-the-release.md) the new build is the better one, also with two ports stopped a fifth of the time. So the two differ in how they collapse.
+
+**Why it stays collapsed.** A block does without its window once a partner's marks are 500 ms late, or after it has waited 1.5 s for one. It then loses, and its retry makes the clocks stand, which keeps the marks late.
+In the last pair, 62,000 blocks waited for a window in the new build, and 169,000 in the old. We tried some cures on the same machines, with 3 million records, for 10 s after 6. All but the last row are builds without link-time optimisation.
+
+| | bookings refused or unfinished | mean time of the others, ms | retries |
+| --- | --- | --- | --- |
+| As it stands | 55, 37% | 2,229, 2,122 | 26,134, 29,680 |
+| `f7831023`, from before the work on hot rows and the door | 41% | 1,931 | 25,719 |
+| Blocks wait for a window until the marks are 2 s late | 48% | 1,688 | 11,498 |
+| That, and the clock waits 10 ms for blocks, not 50 | 45% | 1,449 | 8,949 |
+| The first, and the leader refuses a crowd that has waited for 1.3 s (`f82b60fb`) | 54, 45% | 1,018, 961 | 2,888, 3,041 |
+| The first, and a block whose window is refused or times out gets `53T01` | **25, 42, 34%** | **758, 944, 832** | 2,144, 2,594, 2,360 |
+| `d35c3701` | 23% | 986 | 12,445 |
+
+One more run of the first row was cut off. The retries can be ended, which halves the others' waits, but as many are refused unless the last cure is used. That one also refuses a lone block beside a slow or lost partner, which commits today. So **none of these is kept.**
+We had blamed the longer wait of the clock, and the fourth row speaks against that. The second suggests that the loss came with the earlier fixes to locks and leases, but it is one run, of another kind of build than the last.
+
+## What stands in the way
+
+| where | the measurement | what to do |
+| --- | --- | --- |
+| Blocks beside a starved machine | 39 to 52% refused, against 27 to 39% in `d35c3701` | Time plain builds between the two. Then refuse a block whose window has timed out, but only in a crowd, and at its own node. |
+| Compacting | Waves of 25 to 40 cores, against 29 to 37 for all the core threads | Give a small store a second level, or flush it less often. Measure for ten minutes, with ids and without. |
+| The tail | Ports with over a quarter stolen had a p99 of 86 to 105 ms, and calm ones 7 to 9. | Measure on machines of our own. |
