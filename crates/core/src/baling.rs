@@ -51,7 +51,11 @@ impl View {
             return false;
         }
         let sealed = plan.with_placement(Placement::new(placement.after_losing(&lost, &Remains::default())), plan);
-        due_stacks(&sealed, site, &self.frontier, &*self.store).inspect(|&it| self.store.unbale(it)).count() > 0
+        let lost = Vec::from_iter(lost.keys().filter_map(|name| placement.site_named(name)));
+        // A site that goes on selling adds bales all the time, so nobody may wait for the last of those.
+        let has_end = |it: &Stack| lost.contains(&it.issuer) || placement.is_retired(it.issuer);
+        let due = due_stacks(&sealed, site, &self.frontier, &*self.store);
+        due.inspect(|&it| self.store.unbale(it)).filter(has_end).count() > 0
     }
 }
 

@@ -7,7 +7,7 @@ use tidemark_base::{Moment, NodeId};
 use tidemark_consensus::StoreCondition;
 
 use super::Node;
-use super::indexing::Admission;
+use super::admission::Admission;
 #[cfg(debug_assertions)]
 use crate::Mistake;
 use crate::replica::load_replica;

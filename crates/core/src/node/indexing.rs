@@ -6,15 +6,7 @@ use tidemark_base::Moment;
 use tidemark_consensus::StoreCondition;
 
 use super::Node;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Admission {
-    #[default]
-    Starting,
-    AwaitsIndex,
-    /// Clients have a view. A node that held back the next one would leave them with stale reads.
-    Open,
-}
+use super::admission::Admission;
 
 impl Node {
     /// Whether the view that has just been made is for clients too.

@@ -1,5 +1,6 @@
 //! One node: the parts that every member has, and the leader while it is one.
 
+mod admission;
 pub(crate) mod clearance;
 mod comparing;
 mod disks;
@@ -58,7 +59,7 @@ pub struct Node {
     consensus_outputs: Vec<tidemark_consensus::Output>,
     replica: Replica,
     storage: Storage,
-    admission: indexing::Admission,
+    admission: admission::Admission,
     gateway: Gateway,
     outbound: Outbound,
     inbound: Inbound,
@@ -118,7 +119,7 @@ impl Node {
             consensus,
             consensus_outputs: Vec::new(),
             storage: Storage::new(&setup.tuning, replica.saved),
-            admission: indexing::Admission::default(),
+            admission: admission::Admission::default(),
             gateway: Gateway::new(context.clone()),
             outbound: Outbound::default(),
             inbound: Inbound::default(),
@@ -475,7 +476,7 @@ impl Node {
             && self.storage.is_whole(state.applied.index)
             && state.frontier.present().tick > Tick(0)
             && !self.context.placement().is_joining(self.id.site)
-            && self.admission != indexing::Admission::AwaitsIndex
+            && self.admission != admission::Admission::AwaitsIndex
     }
 
     fn entry_interval(&self) -> Duration {
