@@ -140,6 +140,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Checking counters, windows, forwarded writes and the new SQL](checking-the-new-ways-to-write.md)
 - [Checking queues, replication, streams and the quicker blocks](checking-queues-and-replication.md)
 - [Checking format 12 as a whole](checking-the-release.md)
+- [Taking the excuses out of the checkers](taking-out-the-excuses.md)
 - [An audit of changed tests](an-audit-of-changed-tests.md), and [45,000 new seeds](seeds-of-format-12.md)
 - [Checking what clients are told](checking-what-clients-are-told.md), and [those fixes again, beside faults](checking-the-last-fixes.md)
 - [Changed tests, judged](changed-tests-judged.md)

@@ -188,6 +188,8 @@ pub enum Mistake {
     SkipSchemaBarrier,
     /// A write is answered without waiting for the holders whose writers may read it.
     AnswerBeforeHolders,
+    /// A leader that has room refuses a request whenever it has one other open.
+    RefuseSecondRequest,
     /// A leader looks at every long transaction again until the one that holds keys has run.
     WakeAllForKeyHolder,
     /// A write that has asked to wait for the standby does not.

@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidemark_simulator::{
-    Mix, run_carrying_seed, run_counter_seed, run_even_seed, run_forwarding_seed, run_lines_seed, run_mixed_loss_seed,
-    run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with,
-    run_sql_reshaping_seed, run_sudden_loss_seed, run_upgrading_seed, run_world_seed, with_trace,
+    Mix, run_calm_seed, run_carrying_seed, run_counter_seed, run_even_seed, run_forwarding_seed, run_lines_seed,
+    run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed, run_seed,
+    run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed, run_upgrading_seed, run_world_seed, with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.
@@ -57,6 +57,9 @@ struct Arguments {
     /// Give every seed a run whose SQL clients also write other sites' rows, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even", "mixed", "carry", "lines"])]
     forward: bool,
+    /// Give every seed a run with the real bounds and no fault, and no other.
+    #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even", "mixed", "carry", "lines"])]
+    calm: bool,
     /// Give every seed a run with fifty sites, and no other.
     #[arg(long)]
     world: bool,
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         lines,
         counters,
         forward,
+        calm,
         world,
         upgrade,
         threads,
@@ -98,6 +102,7 @@ fn main() -> ExitCode {
         () if lines => run_lines_seed,
         () if counters => run_counter_seed,
         () if forward => run_forwarding_seed,
+        () if calm => run_calm_seed,
         () if world => run_world_seed,
         () if carry => run_carrying_seed,
         () if unique => run_mixed_unique_seed,

@@ -100,6 +100,7 @@ pub enum Return {
 impl Simulation {
     pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
         tracing::info!("fault: {}", self.describe(&fault));
+        self.history.troubles.note(self.now);
         match fault {
             Fault::Crash(node) => self.crash(node),
             Fault::ChangeRow(node, fragment, change) => self.change_row(node, fragment, change),

@@ -8,6 +8,7 @@ use tidemark_core::{Finished, Freshness, Outcome, Queueing};
 
 use crate::program::{Program, Transcript};
 use crate::settlements::Settlements;
+use crate::troubles::Troubles;
 
 /// A write that stays within both of these may not queue behind long ones. The core has the same bounds, but is not asked.
 pub const ORDINARY_UNITS_MAX: u64 = 30_000;
@@ -32,6 +33,9 @@ pub struct History {
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
     pub settlements: Settlements,
+    pub troubles: Troubles,
+    /// When the placement was being changed, or a site was handing its rows over.
+    pub changes: Troubles,
     pub time_gaps: crate::time_gaps::TimeGaps,
     /// Kept only if the cluster has standbys.
     pub stored: crate::check::standby::Stored,

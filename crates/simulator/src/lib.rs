@@ -16,7 +16,7 @@
 //! | the world that a node meets | `simulation` (the event loop), `machine` with its `threads`, `writers` and `transfers`, `disk` and its `rot`, `network`, `clock` |
 //! | clients | `workload` draws `program`s; `clients`, `readers` and `lockers` send them |
 //! | SQL clients | `sql` runs real sessions and the real executor instead, in a second run of one seed in seven |
-//! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
+//! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow; `troubles` records when |
 //! | changes of placement | `reshaping` begins, replaces and undoes them, in a second run of another seed in seven |
 //! | the end of a site | `retiring` hands it over or loses it; `losing` loses it while the placement is being changed |
 //! | when each site had settled on a placement | `settlements` records it, for the checks of ownership and of eager peers |
@@ -59,6 +59,7 @@ mod time_gaps;
 mod topology;
 mod trace;
 mod transfers;
+mod troubles;
 mod upgrading;
 mod workload;
 mod writers;
@@ -75,10 +76,10 @@ pub use mix::Mix;
 pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, noted_remains, transcript_of};
 pub use rot::Harm;
 pub use runner::{
-    Failure, Summary, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed, run_forwarding_seed,
-    run_lines_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed,
-    run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed,
-    run_upgrading_seed, run_world_seed,
+    Failure, Summary, run_calm_seed, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed,
+    run_forwarding_seed, run_lines_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed,
+    run_reshaping_seed, run_retiring_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sql_seed,
+    run_sudden_loss_seed, run_upgrading_seed, run_world_seed,
 };
 pub use simulation::{Report, Simulation};
 pub use sql::ScriptedSession;

@@ -73,6 +73,12 @@ impl Lines {
         self.connected_at.insert(site, at);
     }
 
+    pub fn is_troubled(&self, now: Duration) -> bool {
+        !self.thin.is_empty()
+            || self.long.values().any(|it| !it.is_zero())
+            || self.connected_at.values().any(|&at| at > now)
+    }
+
     pub fn heal(&mut self) {
         (self.thin, self.long, self.connected_at) = Default::default();
     }

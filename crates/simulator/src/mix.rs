@@ -12,6 +12,7 @@ use crate::nemesis::{Faults, Kind};
 use crate::network::Weather;
 use crate::retiring::Departure;
 use crate::topology;
+use crate::troubles::AFTERMATH;
 use crate::workload::Habits;
 
 #[derive(Clone, Debug)]
@@ -325,6 +326,26 @@ impl Mix {
         mix.faults.kinds.extend([Kind::Jitter, Kind::LinkCuts]);
         mix.faults.checks_amplification = true;
         mix
+    }
+
+    /// Any workload, with the real bounds and timers, and with no fault at all.
+    pub(crate) fn draw_calm(seed: u64) -> Self {
+        let drawn = Self::draw(seed);
+        let mut tuning = Tuning::default();
+        tuning.upkeep.window = tuning.upkeep.window.max(topology::healthy_lag_max(&drawn.plan));
+        tuning.clocks.mark_interval = drawn.tuning.clocks.mark_interval;
+        let weather = Weather { jitter: drawn.weather.jitter, ..Weather::default() };
+        let mix = Self { tuning, weather, disk_bytes: None, length: drawn.length + AFTERMATH, ..drawn };
+        let mix = match seed % 6 {
+            0 => mix,
+            1 => mix.with_reshaping(seed),
+            2 => mix.with_sql().with_counters(),
+            3 => mix.with_sql().with_forwarding(),
+            4 => mix.with_everything(seed).with_forwarding(),
+            _ => mix.with_everything(seed).with_unique_indexes(),
+        };
+        let Faults { wall_skew_max, drift_ppm_max, .. } = mix.faults;
+        Self { faults: Faults { wall_skew_max, drift_ppm_max, ..Faults::default() }, ..mix }
     }
 
     fn draw_themed(seed: u64, is_even: bool, wanted: Option<Theme>) -> Self {

@@ -134,6 +134,14 @@ impl Network {
         }
     }
 
+    /// Whether any message may now be lost, or be later than its jitter allows.
+    pub fn is_troubled(&self, now: Duration) -> bool {
+        let is_cut = !self.cuts.is_empty() || !self.cut_links.is_empty();
+        let mut delays = self.slow_sites.values().chain(self.slow_nodes.values()).chain([&self.far_jitter]);
+        let is_slow = delays.any(|it| !it.is_zero()) || self.stragglers_until > now || self.lines.is_troubled(now);
+        is_cut || is_slow || self.weather.loss > 0.0
+    }
+
     pub fn heal(&mut self) {
         (self.weather, self.cuts, self.cut_links, self.far_jitter) = Default::default();
         self.slow_sites.clear();

@@ -28,6 +28,12 @@ pub(crate) struct Reshaping {
     seen: BTreeMap<SiteId, (u32, Stage)>,
 }
 
+impl Reshaping {
+    pub fn is_under_way(&self) -> bool {
+        self.seen.values().any(|&(_, stage)| stage != Stage::Settled)
+    }
+}
+
 impl Simulation {
     /// Asks the leader of `site`, if there is one, to change the placement to that of `plan`. Returns the change's number.
     pub fn change_plan(&mut self, site: SiteId, plan: &Plan) -> u32 {
@@ -78,14 +84,13 @@ impl Simulation {
         }
         let gap = self.dice.up_to(self.mix.change_gap_max);
         self.schedule(gap, Event::DrawChange);
-        let is_under_way = self.reshaping.seen.values().any(|&(_, stage)| stage != Stage::Settled);
         if self.mix.departure.as_ref().is_some_and(|departure| self.now >= departure.at && departure.amid.is_none()) {
             let number = self.reshaping.last_number;
             if !self.reshaping.seen.values().any(|seen| Some(seen.0) == number) {
                 let (plan, site) = (self.mix.plan.clone(), self.draw_site());
                 self.reshaping.last_number = Some(self.change_plan(site, &plan));
             }
-        } else if !is_under_way || self.dice.chance(0.15) {
+        } else if !self.reshaping.is_under_way() || self.dice.chance(0.15) {
             let plans = Vec::from_iter([&self.mix.plan].into_iter().chain(&self.mix.earlier_plans).cloned());
             let (plan, site) = (self.dice.pick(&plans), self.draw_site());
             self.change_plan(site, &plan);

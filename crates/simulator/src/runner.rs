@@ -119,6 +119,11 @@ pub fn run_lines_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, Mix::draw_with_bad_lines)
 }
 
+/// A run with the real bounds and no fault, so that few refusals can have a cause.
+pub fn run_calm_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, Mix::draw_calm)
+}
+
 /// A run with fifty sites.
 pub fn run_world_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, Mix::draw_world)

@@ -99,7 +99,7 @@ pub(crate) enum Event {
 }
 
 /// How often the nodes' statuses are sampled.
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Simulation {
     /// Starts every node on an empty disk, and with them the mix's workload and faults, if it has any.
@@ -464,6 +464,7 @@ impl Simulation {
             let before = std::mem::replace(&mut self.machine_mut(node).period_ms, period);
             self.coverage.reach_if(0 < before && before < period, Path::PeriodLengthened);
         }
+        self.look_for_trouble();
         self.schedule(WATCH_INTERVAL, Event::Watch);
         Ok(())
     }

@@ -8,8 +8,8 @@ use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{
-    Failure, Mix, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_forwarding_seed, run_lines_seed,
-    run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed,
+    Failure, Mix, Report, run_calm_seed, run_carrying_seed, run_counter_seed, run_cursor_seed, run_forwarding_seed,
+    run_lines_seed, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed,
     run_upgrading_seed,
 };
 
@@ -164,6 +164,11 @@ fn answering_an_early_write_before_the_present_has_passed_it_is_caught() {
 #[test]
 fn answering_a_write_before_its_holders_can_see_it_is_caught() {
     check(Mistake::AnswerBeforeHolders, &[Concern::Freshness]);
+}
+
+#[test]
+fn refusing_requests_without_a_cause_is_caught() {
+    check_runs(run_calm_seed, 2.., Mistake::RefuseSecondRequest, &[Concern::Effects]);
 }
 
 #[test]

@@ -3,9 +3,9 @@
 mod search;
 
 use tidemark_simulator::{
-    Failure, Path, Report, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed, run_forwarding_seed,
-    run_lines_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed,
-    run_sudden_loss_seed, run_upgrading_seed,
+    Failure, Path, Report, run_calm_seed, run_carrying_seed, run_counter_seed, run_cursor_seed, run_even_seed,
+    run_forwarding_seed, run_lines_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with,
+    run_sql_reshaping_seed, run_sudden_loss_seed, run_upgrading_seed,
 };
 
 const SEEDS: u64 = 1000;
@@ -39,6 +39,12 @@ fn sites_that_carry_each_other_keep_every_promise() {
 fn bad_lines_break_no_promise_and_repair_ends_with_them() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let summary = run_seeds_with(run_lines_seed, 0..60, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn with_no_fault_nothing_is_refused_without_a_cause() {
+    let summary = run_seeds_with(run_calm_seed, 0..60, std::thread::available_parallelism().map_or(1, usize::from), 3);
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

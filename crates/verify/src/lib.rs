@@ -72,7 +72,7 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["cluster", "dir"])]
     pub standbys: bool,
     /// Let the default cluster's sites write each other's rows, and forward about a quarter of the writes
-    #[arg(long, conflicts_with_all = ["cluster", "dir", "outages", "reshape", "open_fences"])]
+    #[arg(long, conflicts_with_all = ["cluster", "dir", "open_fences"])]
     pub forward: bool,
     /// Have writers read the copies that come up a backedge for only 3 s in every 45, so that fences open and close
     #[arg(long)]

@@ -9,6 +9,7 @@ mod model;
 mod refusals;
 mod replaced_rows;
 mod replay;
+mod rows;
 mod schema;
 mod sizes;
 pub(crate) mod standby;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidemark_base::{Fragment, LayoutId, NodeId, OutagePolicy, Placement, SiteId};
 use tidemark_core::{Outcome, Queueing, Refusal};
 
+use super::rows::{Rows, last_writes};
 use super::{Violation, ensure};
 use crate::history::{BackgroundRun, Submission};
 use crate::machine::Machine;
@@ -41,9 +42,11 @@ impl Simulation {
             && submission.writes()
         {
             let transcript: Transcript = decode(&finished.answer);
-            let puts = transcript.iter().filter(|observation| matches!(observation, crate::Observation::Put { .. }));
-            let peers = puts.flat_map(|put| self.eager_peers(submission, put.fragment()));
-            for peer in peers.filter(|_| only_puts(submission)) {
+            let writes = last_writes(&transcript);
+            let peers = writes.iter().flat_map(|(key, value)| {
+                self.eager_peers(submission, Fragment::of(key)).into_iter().map(move |peer| (peer, key, value))
+            });
+            for (peer, key, value) in peers {
                 let was_in_reach = |began| {
                     let has_routes = self.had_route(node.site, peer, began) && self.had_route(peer, node.site, began);
                     has_routes && !was_cut(began, &members, &self.placement().nodes(peer).collect::<Vec<_>>())
@@ -51,13 +54,22 @@ impl Simulation {
                 ensure!(
                     was_in_reach(began)
                         || self.has_suspended(id, node, peer)
-                        || was_in_reach(began.saturating_sub(self.excess_round_trip(node.site, peer))),
+                        || was_in_reach(began.saturating_sub(self.excess_round_trip(node.site, peer)))
+                        || value.is_none()
+                            && !Rows::of(&self.history, self.remains().as_ref()).was_there(key, finished.position),
                     Availability,
                     "T{id} began long after its eager peer {} was cut off, but committed",
                     self.placement().site_name(peer)
                 );
             }
         }
+        let blames_fault =
+            matches!(outcome, Outcome::Unknown | Outcome::Refused(Refusal::Unreachable(_) | Refusal::SitesAway(_)));
+        ensure!(
+            !blames_fault || [&self.history.troubles, &self.history.changes].iter().any(|it| it.touch(began..self.now)),
+            Availability,
+            "T{id} ended with {outcome:?}, with no fault near it"
+        );
         self.check_own_rows_stay_usable(submission, outcome)?;
         self.check_punctuality(submission, outcome)
     }
@@ -236,9 +248,4 @@ impl Simulation {
         times.sort();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
     }
-}
-
-/// A row that is put and then deleted may have needed no peer.
-fn only_puts(submission: &Submission) -> bool {
-    !submission.program.ops.iter().any(|op| matches!(op, Op::Delete(..)))
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidemark_base::{Fragment, Lane, LayoutId, Mode, Plan, Position};
 use tidemark_core::{Outcome, Queueing};
 
+use super::rows::{Rows, last_writes};
 use super::{Violation, ensure};
 use crate::history::{History, Submission};
 use crate::program::{Observation, summarize, transcript_of};
@@ -21,16 +22,16 @@ pub fn check(history: &History, plans: &[&Plan], remains: Option<&Remains>) -> R
     if plans.iter().any(|plan| !plan.settings.leave_behind) {
         return Ok(());
     }
+    let rows = Rows::of(history, remains);
     let mut acknowledged = BTreeMap::<_, Vec<_>>::new();
     for (submission, ended, finished) in history.finished() {
         let id = submission.program.id;
         let is_promised = Some(submission.node.site) != remains.map(|it| it.site) && finished.absent.is_empty();
         let transcript = history.receipts.get(&id).filter(|_| is_promised).into_iter().flat_map(|it| &it.transcript);
-        let last_writes: BTreeMap<_, _> = transcript.filter_map(|seen| Some((seen.written_key()?, seen))).collect();
-        // A deletion may have found no row.
-        for (key, seen) in last_writes {
-            let Observation::Put { value, .. } = seen else { continue };
-            acknowledged.entry(key).or_default().push((id, ended, finished.position, key, value));
+        for (key, value) in last_writes(transcript) {
+            if value.is_some() || rows.was_there(key, finished.position) {
+                acknowledged.entry(key).or_default().push((id, ended, finished.position, key, value));
+            }
         }
     }
     for (id, receipt) in &history.receipts {
@@ -44,8 +45,12 @@ pub fn check(history: &History, plans: &[&Plan], remains: Option<&Remains>) -> R
         for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_promised)) {
             let keys = match seen {
                 Observation::Got { key, .. } => (Included(key), Included(key)),
-                Observation::Scanned { span, limit, rows, .. } if rows.len() < *limit && !span.is_empty() => {
-                    (Included(&span.start), Excluded(&span.end))
+                Observation::Scanned { span, limit, rows, backward } if *limit > 0 && !span.is_empty() => {
+                    match rows.get(limit - 1) {
+                        None => (Included(&span.start), Excluded(&span.end)),
+                        Some((last, _)) if *backward => (Included(last), Excluded(&span.end)),
+                        Some((last, _)) => (Included(&span.start), Included(last)),
+                    }
                 }
                 Observation::Summarized { span, .. } => (Included(&span.start), Excluded(&span.end)),
                 _ => continue,
@@ -53,7 +58,8 @@ pub fn check(history: &History, plans: &[&Plan], remains: Option<&Remains>) -> R
             let writes = acknowledged.range::<&bytes::Bytes, _>(keys).flat_map(|(_, writes)| writes);
             for (writer, ended, position, key, value) in writes {
                 if let Observation::Summarized { summary, rows, .. } = seen
-                    && rows.contains(&((*key).clone(), summarize(value, summary)))
+                    && rows.iter().find(|row| row.0 == **key).map(|row| row.1.clone())
+                        == value.map(|value| summarize(value, summary))
                 {
                     continue;
                 }

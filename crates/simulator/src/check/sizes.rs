@@ -9,6 +9,10 @@ use crate::simulation::Simulation;
 
 /// For the small events that come many at once, such as refusals, and the lifts of their fences.
 const SLACK_BYTES: usize = 3000;
+/// A change of the schema is not cut into pieces, and one entry may both decide and send it. SQL clients make none over this.
+const SCHEMA_CHANGE_BYTES: usize = 3000;
+/// How the key of a table's row in the catalog begins.
+const TABLE_ROW: &[u8] = b"\0\0\0\0\0\0\0\0t";
 
 impl Simulation {
     pub(crate) fn check_entry_sizes(&self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
@@ -18,7 +22,14 @@ impl Simulation {
         let bytes_max = 2 * entry_bytes + packet_bytes + piece_bytes + SLACK_BYTES;
         for entry in &write.entries {
             let bytes = entry.data.len();
-            ensure!(bytes <= bytes_max, Size, "{} logged {:?}, of {bytes} bytes", self.name(node), entry.id);
+            let changes_schema = || self.mix.has_sql && entry.data.windows(TABLE_ROW.len()).any(|it| it == TABLE_ROW);
+            ensure!(
+                bytes <= bytes_max || bytes <= bytes_max + 2 * SCHEMA_CHANGE_BYTES && changes_schema(),
+                Size,
+                "{} logged {:?}, of {bytes} bytes",
+                self.name(node),
+                entry.id
+            );
         }
         Ok(())
     }

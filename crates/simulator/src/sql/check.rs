@@ -1,6 +1,7 @@
 //! Judges what SQL clients were told, against what the disks show to have committed and against the [`Model`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tidemark_base::{Mode, Placement, Position, SiteId};
 
@@ -10,6 +11,8 @@ use super::request::{Attempt, Request, Told, held};
 use super::statement::{Model, Statement, numbers};
 use crate::check::{Concern, Violation, ensure};
 use crate::coverage::{Coverage, Path};
+use crate::history::History;
+use crate::mix::Mix;
 use crate::retiring::Remains;
 
 /// The errors that any transaction may get while there are faults. None of them has any effect.
@@ -23,7 +26,9 @@ pub struct Check<'a> {
     pub outlasted_drops: &'a BTreeSet<usize>,
     /// All that the cluster may have had. The first has every name.
     pub placements: &'a [&'a Placement],
-    pub has_forwarding: bool,
+    pub mix: &'a Mix,
+    /// Of this only the faults and the settled placements are known.
+    pub history: &'a History,
     pub loss: Option<(&'a Remains, &'a LostSite)>,
     /// Where the first schema was made.
     pub schema: Position,
@@ -41,7 +46,8 @@ impl Check<'_> {
                 match &attempt.told {
                     Told::Committed(Some(position)) => self.check_position(number, index, *position)?,
                     Told::Error { code, message } => {
-                        let fits = self.is_error_due(number, attempt, code, message);
+                        let placements = &self.placements_during(request, attempt);
+                        let fits = Check { placements, ..*self }.is_error_due(number, attempt, code, message);
                         ensure!(fits, Effects, "Q{number} had no cause for {code}: {request:#?}");
                     }
                     Told::Committed(None) | Told::RolledBack | Told::Nothing => {}
@@ -50,6 +56,20 @@ impl Check<'_> {
             }
         }
         self.replay(coverage)
+    }
+
+    /// The one placement on which every site had settled for all of `attempt`, or else all that the cluster may have had.
+    fn placements_during(&self, request: &Request, attempt: &Attempt) -> Vec<&Placement> {
+        let (settlements, Range { start, end }) = (&self.history.settlements, attempt.span());
+        let is_settled = |placement: &&Placement| {
+            let may_go = request.is_forwarded || self.mix.has_forwarding();
+            let mut sites = placement.sites().filter(|&site| may_go || site == attempt.node.site);
+            sites.all(|site| {
+                settlements.of_submission(site, start, Some(end)).is_some_and(|it| std::ptr::eq(it, *placement))
+            })
+        };
+        let settled = settlements.of_read(attempt.node, start, end).filter(is_settled);
+        settled.map_or_else(|| self.placements.to_vec(), |placement| vec![placement])
     }
 
     /// What was acknowledged has taken effect, and what was refused or rolled back has not.
@@ -79,8 +99,11 @@ impl Check<'_> {
         let (first, is_repeat) = (&request.attempts[0], index > 0);
         let is_present = !request.writes || position > first.site_had_acknowledged;
         ensure!(is_present, Freshness, "Q{number} is before what its site had acknowledged: {request:#?}");
-        let is_monotonic = is_repeat || position >= first.previous || !first.warnings.is_empty();
-        ensure!(is_monotonic, Freshness, "Q{number} went back without a warning: {request:#?}");
+        if !is_repeat && position < first.previous {
+            let is_warned = first.warnings.iter().any(|it| it.starts_with("reading an older prefix"));
+            ensure!(is_warned, Freshness, "Q{number} went back without a warning: {request:#?}");
+            ensure!(self.may_have_met_stall(first), Freshness, "Q{number} had no cause to go back: {request:#?}");
+        }
         Ok(())
     }
 
@@ -96,6 +119,7 @@ impl Check<'_> {
                 let makes_index = |it: &Request| it.statements.iter().any(|it| matches!(it, Statement::CreateIndex(_)));
                 request.has_counters() && message.contains("an index uses it") && self.requests.iter().any(makes_index)
             }
+            "40003" if !self.has_cause(request, attempt, code) => false,
             "40003" => {
                 // Another site may have recorded its id.
                 let may_go = |it: &&Placement| self.sites_for(it, attempt.node.site, request).len() > 1;
@@ -123,7 +147,7 @@ impl Check<'_> {
                 };
                 // From another site, its owner's rows and a group's may belong in two places, and so may what it reads first.
                 let may_part = |placement: &&Placement| {
-                    let owner = self.placements[0].site_name(request.site);
+                    let owner = self.mix.placements()[0].site_name(request.site);
                     request.statements.iter().any(|it| {
                         it.written_key().is_some_and(|key| key.owner != owner)
                             || !may_read(placement, attempt.node.site, request, it)
@@ -170,7 +194,7 @@ impl Check<'_> {
             "55T05" => is_repeat && request.style.is_block,
             "55T06" => request.request_id.is_some_and(|owner| owner != number),
             "57014" if message.contains("user request") => attempt.was_cancelled,
-            _ => REFUSALS.contains(&code),
+            _ => REFUSALS.contains(&code) && self.has_cause(request, attempt, code),
         }
     }
 
@@ -195,6 +219,8 @@ impl Check<'_> {
         order.sort_unstable();
         let (mut model, mut last_write, mut has_dropped_orphans) = (Model::default(), None, false);
         let mut states = vec![(Position::MIN, Model::default())];
+        // The tables and owners whose rows the model cannot know: those of a copy that was kept half reseeded, and those made of them.
+        let mut unknown = BTreeSet::new();
         let has_unique =
             self.requests.iter().flat_map(|it| &it.statements).any(|it| matches!(it, Statement::CreateUnique(_)));
         for (position, is_read, number) in order {
@@ -202,10 +228,10 @@ impl Check<'_> {
             if let Some((remains, lost_site)) = self.loss {
                 lost_site.drop_orphans_by(position, &mut model, &mut has_dropped_orphans);
                 if request.site == remains.site {
-                    let is_modelled = is_read
-                        || lost_site.keep(remains, self.placements[0], (position, request), &mut model, coverage)?;
-                    if !is_modelled {
-                        return Ok(());
+                    if !is_read {
+                        let write = (position, request);
+                        unknown.extend(lost_site.keep(remains, self.placements[0], write, &mut model, coverage)?);
+                        model.rows.retain(|key, _| !unknown.contains(&(key.table, key.owner.clone())));
                     }
                     if has_unique && !is_read {
                         self.check_no_duplicate(number, position, &model, &[])?;
@@ -219,6 +245,22 @@ impl Check<'_> {
                 Serializability,
                 "two writers share {position}"
             );
+            let is_unknown = |table: &str, owner: Option<&str>| {
+                unknown.iter().any(|(it, its_owner)| *it == table && owner.is_none_or(|owner| owner == its_owner))
+            };
+            let written = || request.statements.iter().filter_map(Statement::written_key);
+            if request.statements.iter().any(|it| it.reads(is_unknown))
+                || written().any(|key| is_unknown(key.table, Some(&key.owner)))
+            {
+                if !is_read {
+                    // Its changes of the schema are known all the same.
+                    request.statements.iter().for_each(|it| drop(model.run(it, |_, _| true)));
+                    unknown.extend(written().map(|key| (key.table, key.owner.clone())));
+                    model.rows.retain(|key, _| !unknown.contains(&(key.table, key.owner.clone())));
+                    states.push((position, model.clone()));
+                }
+                continue;
+            }
             let is_here =
                 |it: &&Attempt| matches!(it.told, Told::Committed(told) if !is_read || told == Some(position));
             let runs = self.runs(request, position, &model);
@@ -247,7 +289,7 @@ impl Check<'_> {
                 model = after.clone();
             }
         }
-        self.check_duplicates_were_there(&states, coverage)
+        if unknown.is_empty() { self.check_duplicates_were_there(&states, coverage) } else { Ok(()) }
     }
 
     /// Where `request` may have run, if it was sent to `client`.
@@ -257,17 +299,18 @@ impl Check<'_> {
         }
         // A block goes after rows that its site lacks, since it may yet write them.
         let is_lacking = || request.statements.iter().any(|it| !may_read(placement, client, request, it));
-        let goes = self.has_forwarding && request.style.is_interactive && !request.writes && is_lacking();
+        let goes = self.mix.has_forwarding() && request.style.is_interactive && !request.writes && is_lacking();
         if goes { placement.sites().collect() } else { vec![client] }
     }
 
     /// The answers and the effects of `request` under each placement that allows it.
     fn runs(&self, request: &Request, position: Position, model: &Model) -> Vec<(Vec<String>, Model)> {
         let mut runs = Vec::new();
-        for client in BTreeSet::from_iter(request.attempts.iter().map(|attempt| attempt.node.site)) {
+        for attempt in &request.attempts {
+            let client = attempt.node.site;
             let places =
-                |&placement| self.sites_for(placement, client, request).into_iter().map(move |it| (placement, it));
-            for (placement, site) in self.placements.iter().flat_map(places) {
+                |placement| self.sites_for(placement, client, request).into_iter().map(move |it| (placement, it));
+            for (placement, site) in self.placements_during(request, attempt).into_iter().flat_map(places) {
                 let mut model = model.clone();
                 // The heir may read at a position from before the loss, but not rows of which no copy was left.
                 if let Some((_, lost_site)) =

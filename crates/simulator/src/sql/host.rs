@@ -65,6 +65,8 @@ pub enum Effect {
     KeepLease(Lease),
     /// It sleeps until there is memory for its statement, or an advisory lock or a validated index.
     Slept,
+    /// It was refused as overload by chance.
+    WasShed,
 }
 
 struct SimulatedHost(Rc<RefCell<Port>>, Visitor, AtDoor);
@@ -243,6 +245,7 @@ impl Host for SimulatedHost {
 
     async fn wait_at_door(&mut self, time_max: Option<Duration>) -> Result<bool, Cancelled> {
         if let AtDoor::IsShed = self.2 {
+            self.ask(Effect::WasShed);
             return Ok(false);
         }
         let end = time_max.map(|time_max| self.now() + time_max);

@@ -87,8 +87,8 @@ impl LostSite {
         model.rows.retain(|key, _| self.is_gathered_by(position) || !self.is_orphan(key));
     }
 
-    /// Gives the model what is left of a transaction. Returns false if there can be no model from here on, because the copy
-    /// that was kept has part of a reseed.
+    /// Gives the model what is left of a transaction. Returns the tables and owners of which there can be no model from here
+    /// on, because the copy that was kept has part of a reseed.
     pub fn keep(
         &self,
         remains: &Remains,
@@ -96,8 +96,8 @@ impl LostSite {
         (position, request): (Position, &Request),
         model: &mut Model,
         coverage: &mut Coverage,
-    ) -> Result<bool, Violation> {
-        let (mut has_left_some, mut lost_whole) = (false, None);
+    ) -> Result<Vec<(&'static str, String)>, Violation> {
+        let (mut has_left_some, mut lost_whole, mut unknown) = (false, None, Vec::new());
         for (bytes, &n) in self.writes.get(&position).into_iter().flatten() {
             let (key, mut fragment) = (key_of(bytes, placement), Fragment::of(bytes));
             let layout = self.layouts.get(&(key.table, fragment.owner));
@@ -117,7 +117,7 @@ impl LostSite {
                     None => model.rows.remove(&key),
                 };
             } else if remains.is_ragged(fragment) {
-                return Ok(false);
+                unknown.push((key.table, key.owner));
             } else {
                 coverage.reach(Path::LostWriteDropped);
                 // A row that has been deleted since need not have been sent to a copy that is newer than that.
@@ -130,7 +130,7 @@ impl LostSite {
             Durability,
             "the transaction at {position} lost its write to {lost_whole:?}, which is said to be whole: {request:#?}"
         );
-        Ok(true)
+        Ok(unknown)
     }
 
     /// Whether the kept copy may lack the version at `position` only because the lost site went on to delete the row.

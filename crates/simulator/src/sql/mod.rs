@@ -5,6 +5,7 @@
 //! under its request id any whose outcome they did not learn. [`check`] then judges all that they were told.
 
 mod background;
+mod causes;
 mod check;
 mod client;
 mod contest;
@@ -206,8 +207,8 @@ impl Simulation {
         let plans = self.mix.plans().chain(&self.retiring.plans);
         let placements = Vec::from_iter(plans.map(|plan| &plan.placement));
         let loss = remains.as_ref().map(|remains| (remains, lost_site));
-        let has_forwarding = self.mix.has_forwarding();
-        Check { requests, receipts, outlasted_drops, placements: &placements, has_forwarding, loss, schema: *schema }
+        let (mix, history) = (&self.mix, &self.history);
+        Check { requests, receipts, outlasted_drops, placements: &placements, mix, history, loss, schema: *schema }
             .all(&mut self.coverage)
     }
 
@@ -323,11 +324,13 @@ impl Simulation {
         request.attempts.push(Attempt {
             node: connection.node,
             began,
+            ended: None,
             previous: connection.last_position,
             site_had_acknowledged: acknowledged.get(&request.site).copied().unwrap_or(Position::MIN),
             answers: Vec::new(),
             warnings: Vec::new(),
             was_cancelled: false,
+            was_shed: false,
             was_turned_away: false,
             was_short_of_memory: false,
             told: Told::Nothing,
@@ -387,11 +390,12 @@ impl Simulation {
         // After the heal, the contest decides what is retried, and needs the same connection for that.
         let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
         let handed_over = self.mix.departure.as_ref().filter(|departure| !departure.is_lost);
-        let heir = handed_over.map(|departure| departure.heir);
+        let (heir, now) = (handed_over.map(|departure| departure.heir), self.now);
         let SqlClients { clients, requests, acknowledged, habits, coming_habits, trial_drops, outlasted_drops, .. } =
             self.sql();
         let client = &mut clients[index];
         let Some(Sending { request: number, .. }) = client.sending.take() else { return };
+        requests[number].attempts.last_mut().expect("it has been attempted").ended = Some(now);
         let request = &requests[number];
         let attempt = request.attempts.last().expect("it has been attempted");
         if request.statements.iter().any(|it| matches!(it, Statement::CreateUnique(_)))
@@ -628,6 +632,7 @@ impl Simulation {
         port.view = None;
         drop(port);
         attempt.was_short_of_memory |= effects.iter().any(|effect| matches!(effect, Effect::Slept));
+        attempt.was_shed |= effects.iter().any(|effect| matches!(effect, Effect::WasShed));
         let submits = effects.iter().any(|effect| matches!(effect, Effect::Submit { .. }));
         ensure!(!(submits && *is_reader), Contract, "Q{} of a reader went to the leader", sending.request);
         let is_ready = replies.into_iter().fold(false, |_, reply| sending.receive(reply, attempt));
@@ -659,7 +664,7 @@ impl Simulation {
                     let delay = clock.reaches(moment).saturating_sub(now);
                     self.assign(node, delay, Task::Session(address, SessionTask::Poll));
                 }
-                Effect::Slept => {}
+                Effect::Slept | Effect::WasShed => {}
                 Effect::Probe(probe) => self.assign(node, Duration::ZERO, Task::Door(DoorTask::Probe(probe))),
                 Effect::Beat(need) => self.begin_beats(node, need),
                 Effect::KeepLease(lease) => self.keep_lease(node, lease),

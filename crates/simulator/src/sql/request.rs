@@ -1,6 +1,7 @@
 //! What a simulated client asks for, in which way it sends that, and what it is told.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_base::{Mode, NodeId, Placement, Position, SiteId};
@@ -22,6 +23,8 @@ pub struct Request {
     /// Whether it has a receipt among its statements.
     pub writes: bool,
     pub rolls_back: bool,
+    /// Whether it follows a block that has lost.
+    pub is_retry: bool,
     /// The number of the request whose id it goes under: its own, unless it misuses another's.
     pub request_id: Option<usize>,
     /// `tidemark.after` is set just before the statement with this index, and reset just after it.
@@ -44,6 +47,8 @@ pub struct Style {
 pub struct Attempt {
     pub node: NodeId,
     pub began: Duration,
+    /// When its client had the last answer, or lost its connection.
+    pub ended: Option<Duration>,
     /// The position of its connection's last transaction.
     pub previous: Position,
     /// The highest position of a write that its site had acknowledged when it began.
@@ -52,11 +57,19 @@ pub struct Attempt {
     pub answers: Vec<String>,
     pub warnings: Vec<String>,
     pub was_cancelled: bool,
+    /// Whether the simulator had it refused as overload.
+    pub was_shed: bool,
     /// Whether any request that its session made of the leader came to nothing.
     pub was_turned_away: bool,
     /// Whether its session had to sleep, as it does to wait for memory, or its site's leader found none for a run meanwhile.
     pub was_short_of_memory: bool,
     pub told: Told,
+}
+
+impl Attempt {
+    pub fn span(&self) -> Range<Duration> {
+        self.began..self.ended.unwrap_or(Duration::MAX)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -257,6 +270,7 @@ impl Request {
             style,
             writes,
             rolls_back: false,
+            is_retry: false,
             request_id,
             after,
             timeout,
@@ -271,7 +285,7 @@ impl Request {
             other => other.clone(),
         };
         let statements = self.statements.iter().map(renumber).collect();
-        Self { statements, request_id: self.request_id.map(|_| number), attempts: Vec::new(), ..*self }
+        Self { statements, request_id: self.request_id.map(|_| number), attempts: Vec::new(), is_retry: true, ..*self }
     }
 
     pub fn has_counters(&self) -> bool {

@@ -37,10 +37,10 @@ pub fn may_lack_witnesses<'a>(
         && (0..layout.sites.len()).filter(is_in_trouble).count() > others.min(WITNESSES_MAX) / 2
 }
 
-/// A write that committed must have had its witnesses.
+/// A write that committed must have had the witnesses of the `site` where it ran.
 pub fn check_witnesses<'a>(
     history: &History,
-    (node, start, end): (NodeIndex, Time, Time),
+    (node, site, start, end): (NodeIndex, SiteIndex, Time, Time),
     written: impl Iterator<Item = &'a Fragment>,
     describe: impl Fn() -> String,
     verdict: &mut Verdict,
@@ -48,7 +48,7 @@ pub fn check_witnesses<'a>(
     let layout = history.layout;
     let phase = history.record.phases.iter().find(|phase| phase.covers(start, end, SETTLED));
     let Some(phase) = phase.filter(|_| layout.carries && !layout.is_reshaped) else { return };
-    let mut before = samples(history, phase, history.site_of(node));
+    let mut before = samples(history, phase, site);
     let Some(sample) = before.find(|it| it.asked > phase.start + SETTLED && it.time < start) else { return };
     let is_early = |it: &&Fragment| sample.lanes.late_tables.iter().all(|late| late["name"] != *it.table);
     if sample.witnesses.is_empty() || !written.filter(is_early).any(is_carried) {

@@ -3,6 +3,7 @@
 //! Serializability is checked twice. `cycles` trusts nothing but the lists that clients saw. `replay` takes the
 //! store's word for the order, and in return checks every answer exactly: ranges, deletes and absent rows too.
 
+mod calm;
 mod carrying;
 mod counters;
 mod cycles;
@@ -78,6 +79,7 @@ pub fn judge(record: &Record) -> Verdict {
     schema::check(&history, &mut verdict);
     tags::check(&history, &mut verdict);
     counters::check(&history, &mut verdict);
+    calm::check(&history, &mut verdict);
     progress::check(&history, &mut verdict);
     verdict.anomalies.sort_by_key(|anomaly| anomaly.time);
     verdict

@@ -28,9 +28,16 @@ pub fn needed_to_write<'a>(
     [site].into_iter().chain(fixed).chain(common).collect()
 }
 
-/// Whether the attempt uses a copy that its node lacks under some plan that it may have run under.
-pub fn may_lack_copy(history: &History, attempt: &Attempt) -> bool {
-    let site = history.site_of(attempt.node);
+/// Whether the attempt was refused for a copy that the site where it runs lacks, under some plan that it may have run under.
+pub fn is_for_missing_copy(history: &History, attempt: &Attempt) -> bool {
+    // A forwarded write is then tried at a site that has all the copies, and may not write there.
+    let code = attempt.outcome.code();
+    let fits = code == Some("55T03") || code == Some("42501") && attempt.request.forwarded_to.is_some();
+    let sites = [history.site_of(attempt.node), history.writer_of(attempt)];
+    fits && sites.into_iter().any(|site| may_lack_copy_at(history, attempt, site))
+}
+
+fn may_lack_copy_at(history: &History, attempt: &Attempt, site: SiteIndex) -> bool {
     let is_known = |settled| known_throughout(history.record, site, settled) <= attempt.start;
     attempt.request.steps.iter().any(|step| history.layout.fragments[step.fragment].is_passing_at(site))
         && possible(history.record, is_known, attempt.end).iter().any(|plan| plan.lacks_passing_copies)

@@ -1,5 +1,7 @@
 //! What must be refused, and what a refusal may say.
 
+use std::ops::Range;
+
 use tidemark_harness::is_passing_refusal;
 
 use super::history::{ALREADY_COMMITTED, History};
@@ -44,7 +46,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 let (site, time) = (history.writer_of(attempt), (attempt.start, attempt.end));
                 let written = written.into_iter().map(|fragment| &history.layout.fragments[fragment]);
                 if attempt.commit().is_some() {
-                    let write = (attempt.node, attempt.start, attempt.end);
+                    let write = (attempt.node, site, attempt.start, attempt.end);
                     carrying::check_witnesses(history, write, written.clone(), || history.describe(attempt), verdict);
                 }
                 let mut needed = plans::needed_to_write(history.record, site, written, time);
@@ -64,7 +66,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let site = history.site_of(attempt.node);
         let written = || attempt.added_to().map(|fragment| &history.layout.counters[fragment]);
         if matches!(attempt.outcome, Outcome::Committed(_)) {
-            let write = (attempt.node, attempt.start, attempt.end);
+            let write = (attempt.node, site, attempt.start, attempt.end);
             carrying::check_witnesses(history, write, written(), || counters::describe(history, attempt), verdict);
         }
         let needed = plans::needed_to_write(history.record, site, written(), (attempt.start, attempt.end));
@@ -94,7 +96,8 @@ fn check_cancel(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
         });
     }
     if attempt.request.purpose == Purpose::Endless {
-        verdict.require(Promise::Cancel, time_to_answer(history, attempt) < SILENCE_MAX, attempt.end, || {
+        let waited = time_to_answer(history, attempt.node, attempt.start..attempt.end);
+        verdict.require(Promise::Cancel, waited < SILENCE_MAX, attempt.end, || {
             format!("{} went on in spite of its client's cancel requests.", history.describe(attempt))
         });
     }
@@ -133,9 +136,7 @@ fn check_cut(
 ) {
     let Some(phase) = phase_around(history, write.start, write.end, CUT_NOTICE) else { return };
     let unreachable = |site: &&SiteIndex| reach::cannot_reach(history.layout, &phase.faults, write.node, **site);
-    let is_waived = |peer| {
-        are_eager_peers && carrying::may_have_suspended(history, phase, history.site_of(write.node), peer, write.end)
-    };
+    let is_waived = |peer| are_eager_peers && carrying::may_have_suspended(history, phase, write.site, peer, write.end);
     let is_refused = matches!(write.outcome, Outcome::Refused { .. });
     if let Some(&lost) = needed.iter().filter(unreachable).find(|&&site| is_refused || !is_waived(site)) {
         // Only a failure inside the write's own site excuses an unknown outcome, or inside one that is in reach and runs it.
@@ -162,19 +163,26 @@ fn check_cut(
 
 fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
     let request = &attempt.request;
-    let phase = phase_around(history, attempt.start, attempt.end, 0);
-    let serving = phase.is_some_and(|phase| reach::is_serving(&phase.faults, attempt.node));
+    let serving = was_serving(history, attempt.node, attempt.start..attempt.end);
     match code {
         "rollback" => true,
-        "55T03" if plans::may_lack_copy(history, attempt) => true,
-        "lost" => !serving,
-        "silent" => time_to_answer(history, attempt) < SILENCE_MAX,
+        _ if plans::is_for_missing_copy(history, attempt) => true,
+        "lost" | "silent" => may_lack_answer(history, code, attempt.node, attempt.start..attempt.end),
         "40001" | ALREADY_COMMITTED => !request.in_one_piece(),
         "42501" | "55T03" => request.purpose == Purpose::Trespass,
         "55T02" if request.is_plain_read() && may_await_forwarded_write(history, attempt) => true,
         "55T01" | "55T02" | "57P03" if request.is_plain_read() => !serving,
         _ => is_excusable(code),
     }
+}
+
+/// Whether a fault explains that a connection was `lost`, or that its node was `silent`.
+pub fn may_lack_answer(history: &History, code: &str, node: NodeIndex, time: Range<Time>) -> bool {
+    if code == "lost" { !was_serving(history, node, time) } else { time_to_answer(history, node, time) < SILENCE_MAX }
+}
+
+fn was_serving(history: &History, node: NodeIndex, time: Range<Time>) -> bool {
+    phase_around(history, time.start, time.end, 0).is_some_and(|phase| reach::is_serving(&phase.faults, node))
 }
 
 /// Whether it reads the rows of a site to which its connection has forwarded a write, and a fault of those two sites may have kept
@@ -211,8 +219,8 @@ fn is_written_by(history: &History, fragment: usize, site: SiteIndex) -> bool {
 }
 
 /// How long an attempt waited while both its node and the machine were running.
-fn time_to_answer(history: &History, attempt: &Attempt) -> Time {
-    let stopped = history.record.phases.iter().filter(|phase| phase.faults.down.contains(&attempt.node));
+fn time_to_answer(history: &History, node: NodeIndex, attempt: Range<Time>) -> Time {
+    let stopped = history.record.phases.iter().filter(|phase| phase.faults.down.contains(&node));
     let excused = stopped.map(|phase| phase.start..phase.end).chain(history.record.blackouts.iter().cloned());
     let mut excused: Vec<_> = excused.collect();
     excused.sort_by_key(|time| time.start);

@@ -375,6 +375,30 @@ fn a_site_that_stops_without_cause_or_never_recovers() {
 }
 
 #[test]
+fn a_site_that_refuses_half_of_its_writes_beside_a_fault_that_does_not_concern_it() {
+    catches(Promise::Progress, "6 of 12 local writes committed at A", |record| {
+        record.phases.push(cut_off(B));
+        let write = |id| committed(id, A, vec![append(A, id as i32, &[id])]);
+        record.attempts.extend((20..26).map(write));
+        record.attempts.extend((26..32).map(|id| Attempt { outcome: refused("55T01"), ..write(id) }));
+    });
+}
+
+#[test]
+fn one_refusal_or_unknown_outcome_in_a_calm_unless_a_fault_is_near() {
+    let mut record = sound();
+    record.phases.push(Phase { name: String::new(), faults: Faults::default(), ..cut_off(B) });
+    expect_anomaly(&record, Promise::Progress, "T3");
+    expect_anomaly(&record, Promise::Progress, "T4");
+    record.phases.push(Phase { end: 1, ..cut_off(B) });
+    assert!(judge(&record).anomalies.is_empty());
+    record.recoveries.push(Recovery { start: 1, end: 2, failures: Vec::new() });
+    expect_anomaly(&record, Promise::Progress, "no fault near it");
+    record.disk_stalls.push(0..SECOND);
+    assert!(judge(&record).anomalies.is_empty());
+}
+
+#[test]
 fn a_site_that_stays_with_a_lost_one_may_grow_old_but_must_commit_its_local_writes() {
     let mut record = sound();
     record.layout.stays_with_stalled = true;

@@ -175,6 +175,8 @@ impl Scheduler {
             let is_asked = |_: &_| self.context.plan.settings.outages == tidemark_base::OutagePolicy::Refuse;
             let peers = env.unsuspended(request.peers.iter().copied().filter(is_asked).collect(), |_| false);
             let is_shed = !self.admits(env.now, request);
+            #[cfg(debug_assertions)]
+            let is_shed = is_shed || open == 1 && crate::Mistake::RefuseSecondRequest.is_planted();
             env.outlook().lost_among(&peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {

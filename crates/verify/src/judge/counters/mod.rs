@@ -7,6 +7,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use super::history::{History, seconds};
+use super::refusals::may_lack_answer;
 use super::{Promise, Verdict, is_excusable};
 use crate::counters::{Counter, CounterAction, CounterAttempt, CounterChange, CounterFeed, STOCK, first_count};
 use crate::record::{FragmentIndex, Id, Outcome};
@@ -29,10 +30,12 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     let mut requests = Requests::new();
     for attempt in &record.counter_attempts {
         requests.entry(attempt.id).or_default().push(attempt);
-        if let Outcome::Refused { code, .. } = &attempt.outcome {
-            // For one query string the last two are unknown outcomes.
-            let ends_block = ["40001", "lost", "silent"].contains(&code.as_str());
-            let is_due = is_excusable(code) || code == "57P03" || attempt.writes_back && ends_block;
+        if let Some(code) = attempt.outcome.code() {
+            let is_due = match code {
+                "lost" | "silent" => may_lack_answer(history, code, attempt.node, attempt.start..attempt.end),
+                "40001" => attempt.writes_back,
+                _ => is_excusable(code),
+            };
             verdict.require(Promise::DocumentedErrors, is_due, attempt.end, || {
                 format!("{} failed in a way that is not documented for it.", describe(history, attempt))
             });

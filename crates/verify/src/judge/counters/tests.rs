@@ -51,6 +51,23 @@ fn a_replay_that_lacks_a_whole_feed_is_reported_as_skipped() {
 }
 
 #[test]
+fn a_block_that_gets_no_answer_from_a_running_node_is_found() {
+    plant(Promise::DocumentedErrors, "T5", |record| {
+        let attempt = &mut record.counter_attempts[4];
+        (attempt.writes_back, attempt.outcome, attempt.end) = (true, refused("silent"), attempt.start + 6 * SECOND);
+    });
+}
+
+#[test]
+fn a_site_that_refuses_most_of_them_with_every_site_in_reach_is_found() {
+    plant(Promise::Progress, "transactions on counters committed at B", |record| {
+        record.phases.push(Phase { start: 0, end: 100 * SECOND, name: String::new(), faults: Faults::default() });
+        let refusal = record.counter_attempts[4].clone();
+        record.counter_attempts.extend((10..20).map(|id| CounterAttempt { id, ..refusal.clone() }));
+    });
+}
+
+#[test]
 fn a_missed_sell_out_is_found() {
     plant(Promise::Counters, "T4", |record| record.counter_attempts[3].results[0] = vec![vec![0]]);
 }
