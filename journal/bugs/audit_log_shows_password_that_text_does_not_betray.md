@@ -10,7 +10,7 @@
 
 **Siblings.** A trigger that a block fires, `\x27` for a quote, `U&` strings, a function's body, `%s` in `format`, and `CALL` in the statement log.
 
-**Left.** The statement log keeps the arguments in queries and writes, and `pg_stat_activity` all literals. Functions there cannot change roles, but a mistaken try is shown.
+**Left.** The statement log keeps the arguments in queries and writes, as [`pg_stat_activity` does](activity_shows_password_of_called_procedure.md). Functions there cannot change roles, but a mistaken try is shown.
 
 **Cost.** Many more lines lack their constants, such as a large `DELETE` whose `WHERE` calls a built-in. A function's body is logged without its own.
 

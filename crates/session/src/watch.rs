@@ -10,7 +10,7 @@ use tidemark_base::{Moment, SiteId};
 use tidemark_core::Wait;
 use tidemark_executor::Statement;
 use tidemark_sql::advisory::Lock;
-use tidemark_sql::outline::without_password;
+use tidemark_sql::outline::for_activity;
 
 use crate::block::BlockStatus;
 
@@ -68,7 +68,7 @@ impl Watch {
         let is_awaited = matches!(progress.wait, Some((Wait::AdvisoryLock, _)));
         let (locks, awaited_lock) = (doing.locks.clone(), doing.wanted_lock.filter(|_| is_awaited));
         drop(doing);
-        Glimpse { progress, application, query: without_password(query), locks, awaited_lock }
+        Glimpse { progress, application, query: for_activity(query), locks, awaited_lock }
     }
 
     pub(crate) fn show_locks(&self, held: Vec<Lock>, wanted: Option<Lock>) {

@@ -86,9 +86,25 @@ pub fn function_called(text: &str) -> Option<String> {
 
 /// [`for_audit`], but a query or a write keeps the arguments of its functions, which cannot set a role's password.
 pub fn for_log(text: &str) -> String {
-    let first = tokens(text).next().map_or("", |(_, range)| &text[range]);
-    let may_define = ["do", "call", "create", "alter"].iter().any(|it| it.eq_ignore_ascii_case(first));
-    if may_define { for_audit(text) } else { with_constants(text) }
+    if may_pass_password(text) { for_audit(text) } else { with_constants(text) }
+}
+
+/// A query string as it was written, unless [`for_log`] would hide the constants of any of its statements.
+pub fn for_activity(query: String) -> String {
+    let ends = tokens(&query).filter(|(_, range)| &query[range.clone()] == ";").map(|(_, range)| range.end);
+    let mut start = 0;
+    if !ends.chain([query.len()]).any(|end| may_pass_password(&query[std::mem::replace(&mut start, end)..end])) {
+        return without_password(query);
+    }
+    let mut shown = String::new();
+    show_without_constants(&query, 0, &mut shown);
+    without_password(shown)
+}
+
+/// Whether it may hand a constant to code that can change roles.
+fn may_pass_password(statement: &str) -> bool {
+    let first = tokens(statement).next().map_or(String::new(), |(_, range)| statement[range].to_ascii_lowercase());
+    first == "do" || matches!(&*first, "call" | "create" | "alter") && may_call_function(statement)
 }
 
 /// One statement on one line. Comments go, so that none can push the rest out.
@@ -210,7 +226,7 @@ fn show_without_constants(text: &str, depth: usize, shown: &mut String) {
 }
 
 /// Cuts any text off where it may go on to give a role's password.
-pub fn without_password(mut query: String) -> String {
+fn without_password(mut query: String) -> String {
     let lower = query.to_ascii_lowercase();
     let after = |from: usize, words: &[&str]| {
         let is_apart = |at: usize| lower.as_bytes().get(at).is_none_or(|&it| !it.is_ascii_alphanumeric() && it != b'_');

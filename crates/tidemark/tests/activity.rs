@@ -54,6 +54,12 @@ fn states_and_waits_follow_a_session_and_its_end_frees_what_it_held() {
     for (sql, expected) in [
         ("SET application_name = 'till'", "till|idle|ClientRead||SET application_name = 'till'"),
         ("ALTER ROLE clerk PASSWORD 'new'", "till|idle|ClientRead||ALTER ROLE clerk PASSWORD <hidden>"),
+        ("CALL add_clerk('new')", "till|idle|ClientRead||CALL add_clerk(<hidden>)"),
+        (
+            "SELECT 1; DO $$ BEGIN PERFORM length('new'); END $$",
+            "till|idle|ClientRead||SELECT <hidden>; DO BEGIN PERFORM length(<hidden>); END",
+        ),
+        ("SELECT length('old')", "till|idle|ClientRead||SELECT length('old')"),
         ("BEGIN", "till|idle in transaction|ClientRead|t|BEGIN"),
         ("SELECT 1 / 0", "till|idle in transaction (aborted)|ClientRead|t|SELECT 1 / 0"),
         ("ROLLBACK", "till|idle|ClientRead||ROLLBACK"),
