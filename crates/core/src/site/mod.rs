@@ -262,6 +262,10 @@ impl SiteState {
             batch.retention = Some(self.history.retention.clone());
         }
 
+        let is_gained = |owner| !old.writers(owner).contains(&site) || old.new_copies(site).any(|it| it.1 == owner);
+        if next.owners().any(|owner| next.writers(owner).contains(&site) && is_gained(owner)) {
+            self.outbox.note_inheritance();
+        }
         let filled = next.filled_by(site).filter(|_| stage == Stage::Fill);
         let is_repeat = self.placing.has_reached_fill(adoption.step.change);
         let items = filled.flat_map(|holder| self.introduce_copies(next, holder, is_repeat)).collect();

@@ -116,6 +116,13 @@ impl Outbox {
         }
     }
 
+    /// The site has been given rows to write, which no other site would send it again. So its next record proves more than it holds.
+    pub fn note_inheritance(&mut self) {
+        if let Some(idle) = &mut self.idle {
+            (idle.after, idle.tenure) = (StreamNumber(self.last.0 + 1), self.tenures.back().map(|&(_, tenure)| tenure));
+        }
+    }
+
     /// For a packet that goes `through` this record.
     pub fn idle_at(&self, through: StreamNumber) -> Option<Idle> {
         self.idle.filter(|idle| idle.after < through)
