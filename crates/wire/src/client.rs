@@ -113,7 +113,12 @@ impl Request {
 
 /// Fragments that other sites write, each with a summary that was read of its rows, or none for whole rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct CopiesRead(#[n(0)] BTreeSet<(Fragment, Option<Summary>)>);
+pub struct CopiesRead(
+    #[n(0)] BTreeSet<(Fragment, Option<Summary>)>,
+    /// Those of which only a later `_version` was seen. That needs no confirming, but may be the work of the request's first try.
+    #[cbor(skip)]
+    BTreeSet<Fragment>,
+);
 
 impl CopiesRead {
     /// With this many listed, a read counts as one of whole rows.
@@ -121,6 +126,14 @@ impl CopiesRead {
 
     pub fn add(&mut self, fragment: Fragment, summary: Option<&Summary>) {
         self.0.insert((fragment, summary.filter(|_| self.0.len() < Self::SUMMARIES_MAX).cloned()));
+    }
+
+    pub fn add_glimpses(&mut self, fragments: impl IntoIterator<Item = Fragment>) {
+        self.1.extend(fragments);
+    }
+
+    pub fn glimpses(&self) -> impl Iterator<Item = Fragment> {
+        self.1.iter().copied()
     }
 
     /// Returns whether any of `other` is new.

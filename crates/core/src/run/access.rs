@@ -167,6 +167,8 @@ impl Access for Run<'_> {
         let is_later = |known: &Version| known.number > version && !self.may_be_dropped(known.position);
         let Some(later) = known.filter(is_later) else { return Ok(false) };
         self.note_version(later);
+        self.glimpses.insert(Fragment::of(key));
+        self.copies_read.iter_mut().for_each(|copies| copies.add_glimpses([Fragment::of(key)]));
         self.memo.iter_mut().for_each(|memo| memo.note_gap());
         Ok(true)
     }

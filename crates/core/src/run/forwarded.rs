@@ -37,7 +37,7 @@ impl<'a> Run<'a> {
         if self.view.context.plan.settings.accepts_writes.is_none() || !is_idle() {
             return Vec::new();
         }
-        BTreeSet::from_iter(self.reads.fragments().filter_map(|it| self.destination_of(it))).into_iter().collect()
+        BTreeSet::from_iter(self.fragments_seen().filter_map(|it| self.destination_of(it))).into_iter().collect()
     }
 
     /// For a rehearsal of what `site` will run. Both must hold the rows, and that one for its writers.

@@ -160,6 +160,8 @@ pub(crate) struct Run<'a> {
     away: Vec<SiteId>,
     repeats: Option<FirstTry>,
     lookout: Lookout,
+    /// The fragments in which a compare-and-set has found a later version, which counts as no read.
+    glimpses: BTreeSet<Fragment>,
     receipts: Vec<tidemark_wire::stream::Write>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
@@ -250,6 +252,7 @@ impl<'a> Run<'a> {
             away: Vec::new(),
             repeats: None,
             lookout: Lookout::default(),
+            glimpses: BTreeSet::new(),
             receipts: Vec::new(),
             held_fragments: BTreeSet::new(),
             indexes_for_update: BTreeSet::new(),

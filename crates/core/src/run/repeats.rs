@@ -30,6 +30,11 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Those in which it may have come upon a write of its first try.
+    pub(super) fn fragments_seen(&self) -> impl Iterator<Item = Fragment> {
+        self.reads.fragments().chain(self.glimpses.iter().copied())
+    }
+
     fn is_restored(&mut self, id_key: &[u8]) -> Result<bool, Stop> {
         let everywhere = Fragment::receipts((LayoutId::HOME, Fragment::of(id_key).owner));
         Ok(self.receipt_in(everywhere, id_key)?.is_some_and(|(_, it)| it.parts.is_empty()))
@@ -63,7 +68,7 @@ impl Run<'_> {
             false => it.is_users() && self.destination_of(*it).is_some(),
         };
         let earlier = earlier.iter().copied().filter(|&it| self.view.context.holding(it).is_some());
-        let read = self.reads.fragments().chain(earlier);
+        let read = self.fragments_seen().chain(earlier);
         let owners = BTreeSet::from_iter(read.filter(may_be_written).map(|it| it.owner));
         let hash = *self.lookout.hash.get_or_insert_with(|| hash_of(&id_key[Fragment::BYTES..]));
         for owner in owners {

@@ -468,8 +468,8 @@ impl Transaction {
 
     /// The other sites' and groups' rows that it has read on a snapshot.
     fn copies_relied_on(&self) -> impl Iterator<Item = Fragment> {
-        let latest = self.interactive.iter().flat_map(|it| it.copies_read().iter());
-        self.confirmed_reads.iter().chain(latest).map(|(fragment, _)| fragment)
+        let all = self.interactive.iter().map(|it| it.copies_read()).chain([&self.confirmed_reads]);
+        all.flat_map(|it| it.iter().map(|(fragment, _)| fragment).chain(it.glimpses()))
     }
 
     fn is_read_only(&self) -> bool {

@@ -196,6 +196,7 @@ impl Running {
     pub fn resume(mut self, result: LocalResult) -> State {
         match result {
             LocalResult::Ran { report, receipt, rights, is_fruitless_write, copies_read } => {
+                self.0.transaction.confirmed_reads.add_glimpses(copies_read.glimpses());
                 if let Some(doubt) = self.0.transaction.doubt(is_fruitless_write, self.0.ending, &receipt, &copies_read)
                 {
                     self.0.transaction.interactive.iter_mut().for_each(|it| it.note_unqueued_rows(&report.answers));
