@@ -1,7 +1,8 @@
 //! Merges the feeds that a consumer follows into whole transactions, in position order.
 //!
 //! It goes by **stretches**. Each ends with a tick through which every feed was complete in one read, and goes by what that
-//! read's catalog remembers. Within a stretch it holds about a page of each feed, however large a transaction is or however far the consumer is behind.
+//! read's catalog remembers. Within a stretch it holds a bounded number of bytes, however large a transaction is, however many feeds
+//! have changes, and however far the consumer is behind.
 //!
 //! A read may be run several times, so those here change nothing: each returns what is then to be taken.
 
@@ -21,6 +22,10 @@ use crate::role::Grantee;
 
 /// So many changes are read at a time, of all feeds together.
 const CHANGES_AT_ONCE: usize = 32 << 10;
+/// The feeds that have changes share this much evenly. Those whose changes are due first have as much again.
+const SHARED_BYTES: usize = 8 << 20;
+/// So many of the first may keep whole pages. The others get room for one change.
+const WHOLE_PAGES: usize = 8;
 const OUTPUT_BYTES_MAX: usize = 1 << 20;
 /// No transaction has so many changes that their numbers reach further than this beyond its tick.
 const OVERFLOW_MICROS_MAX: u64 = 50_000;
@@ -58,7 +63,13 @@ pub struct Stretch {
     pub publications: Vec<u32>,
 }
 
-pub struct Refill(Vec<(usize, Page)>);
+/// Both by the index of the source.
+#[derive(Default)]
+pub struct Refill {
+    pages: Vec<(usize, Page)>,
+    /// The bytes that are left to those which have too many.
+    allowances: Vec<(usize, usize)>,
+}
 
 /// Why [`Decoder::write`] has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,7 +101,7 @@ impl Decoder {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.renewals.is_empty() || self.sources.iter().any(|it| !it.changes.is_empty() || it.rest.is_some())
+        !self.renewals.is_empty() || self.sources.iter().any(Source::has_more)
     }
 
     pub fn survey(&self, grantee: Option<&Grantee>, access: &mut dyn Access) -> Result<Stretch> {
@@ -105,9 +116,9 @@ impl Decoder {
         }
         // The run moves back to where all are complete before it has read anything.
         sources.iter().try_for_each(|it| access.changes_from(it.fragment, it.next, 0).map(drop))?;
-        let limit = page_limit(sources.len());
-        let sources =
-            sources.into_iter().map(|it| it.read(limit, access).map(|page| (it, page))).collect::<Result<_>>()?;
+        let (limit, share) = (page_limit(sources.len()), SHARED_BYTES / sources.len().max(1));
+        let read = |source: Source| source.read(limit, share, access).map(|page| (source, page));
+        let sources = sources.into_iter().map(read).collect::<Result<_>>()?;
         Ok(Stretch {
             sources,
             followed: selection.followed,
@@ -134,15 +145,34 @@ impl Decoder {
     pub fn read_on(&self, grantee: Option<&Grantee>, access: &mut dyn Access) -> Result<Refill> {
         // A stretch may take hours, in which the role may lose its rights, or the site a copy.
         self.consumer.select(Position::end_of(self.through), grantee, access)?;
-        let unfinished = || self.sources.iter().enumerate().filter(|(_, source)| source.rest.is_some());
-        let limit = page_limit(unfinished().count());
-        let bytes = |source: &Source| source.changes.iter().map(|it| it.value.len()).sum::<usize>();
-        let short = unfinished().filter(|(_, it)| it.changes.len() <= limit / 2 && bytes(it) <= OUTPUT_BYTES_MAX / 8);
-        short.map(|(at, source)| Ok((at, source.read(limit, access)?))).collect::<Result<_>>().map(Refill)
+        let mut in_order = Vec::from_iter(self.sources.iter().enumerate().filter(|(_, source)| source.has_more()));
+        in_order.sort_by_key(|(_, source)| source.next_kind());
+        let limit = page_limit(in_order.iter().filter(|(_, source)| source.rest.is_some()).count());
+        let (share, mut spare, mut refill) = (SHARED_BYTES / in_order.len().max(1), SHARED_BYTES, Refill::default());
+        for (rank, (at, source)) in in_order.into_iter().enumerate() {
+            let allowance = match rank {
+                0 => usize::MAX,
+                1..WHOLE_PAGES => share + spare,
+                _ if source.next_bytes() <= share + spare => share.max(source.next_bytes()),
+                _ => share,
+            };
+            let mut bytes = source.bytes();
+            let is_short = source.changes.len() <= limit / 2 && bytes <= (allowance / 2).min(OUTPUT_BYTES_MAX / 8);
+            if bytes > allowance {
+                refill.allowances.push((at, allowance));
+            } else if is_short && source.rest.is_some() && source.upcoming_bytes() <= allowance - bytes {
+                let page = source.read(limit, allowance - bytes, access)?;
+                bytes += page.bytes();
+                refill.pages.push((at, page));
+            }
+            spare = spare.saturating_sub(bytes.min(allowance).saturating_sub(share));
+        }
+        Ok(refill)
     }
 
     /// It must have been read at or after the end of the stretch.
-    pub fn refill(&mut self, Refill(pages): Refill) {
+    pub fn refill(&mut self, Refill { pages, allowances }: Refill) {
+        allowances.into_iter().for_each(|(at, bytes)| self.sources[at].shrink_to(bytes));
         pages.into_iter().for_each(|(at, page)| self.sources[at].take(page, Position::end_of(self.through)));
     }
 
@@ -157,12 +187,12 @@ impl Decoder {
                 }
                 // All deletes come first, so a row that moves to another owner is gone from the one before it comes to the other.
                 let place = |&at: &usize| {
-                    let change = self.sources[at].changes.front().filter(|it| it.position == open.position)?;
-                    Some((change.operation.place_in_feed(), at))
+                    let (_, place) = self.sources[at].next_kind().filter(|it| it.0 == open.position)?;
+                    Some((place, at))
                 };
                 if let Some((_, at)) = open.sources.iter().filter_map(place).min() {
                     let source = &mut self.sources[at];
-                    let (change, pass) = source.pop();
+                    let Some((change, pass)) = source.pop() else { return Ok(Need::Refill) };
                     if self.writer.change(&mut open.transaction, &source.followed, (&change, pass), placement, out)? {
                         source.put_off(change);
                     }

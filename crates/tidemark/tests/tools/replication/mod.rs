@@ -78,6 +78,34 @@ fn whole_transactions_come_in_order_and_a_consumer_goes_on_after_any_of_them() {
     }
 }
 
+/// Each table's share of the decoder's memory is less than one of the large rows.
+#[test]
+fn a_backlog_in_many_tables_keeps_its_order_and_its_numbers() {
+    let tables = Vec::from_iter((0..200).map(|n| format!("t{n:03}")));
+    let for_each = |sql: &dyn Fn(&String) -> String| Vec::from_iter(tables.iter().map(sql)).join("; ");
+    let schema = for_each(&|it| format!("CREATE TABLE {it} (id int PRIMARY KEY, v text)"));
+    let (cluster, mut wire) = start(ONE_SITE, &format!("{schema}; CREATE PUBLICATION p FOR ALL TABLES"));
+    let (large, mut expected) = ("x".repeat(60_000), Vec::new());
+    run(&mut wire, &[&for_each(&|it| format!("INSERT INTO {it} VALUES (1, 'a'), (2, repeat('x', 60000)), (3, 'c')"))]);
+    expected.push(for_each(&|it| format!("I {it}(1,a) I {it}(2,{large}) I {it}(3,c)")).replace("; ", " "));
+    for number in 0..400 {
+        let table = &tables[number * 77 % 200];
+        run(&mut wire, &[&format!("UPDATE {table} SET v = v WHERE id = {}", 1 + number % 3)]);
+        expected.push(format!("U {table}({},{})", 1 + number % 3, ["a", &large, "c"][number % 3]));
+    }
+    run(&mut wire, &[&for_each(&|it| format!("UPDATE {it} SET id = 4 WHERE id = 2"))]);
+    let (deletes, inserts) = (for_each(&|it| format!("D {it}(2,-)")), for_each(&|it| format!("I {it}(4,{large})")));
+    expected.push(format!("{deletes} {inserts}").replace("; ", " "));
+    let sorted = |line: &str| Vec::from_iter(std::collections::BTreeSet::from_iter(line.split(' ').map(str::to_owned)));
+    let mut consumer = follow(&cluster, "p", 0);
+    let all = Vec::from_iter(expected.iter().map(|_| (consumer.next().unwrap(), consumer.end)));
+    consumer.finish();
+    assert!(all.iter().zip(&expected).all(|((line, _), it)| line.len() == it.len() && sorted(line) == sorted(it)));
+    assert!(all[401].0.rfind("D t") < all[401].0.find("I t"));
+    let mut consumer = follow(&cluster, "p", all[150].1);
+    assert!(all[151..].iter().all(|it| *it == (consumer.next().unwrap(), consumer.end)));
+}
+
 /// As Debezium does with a slot that it has not made.
 #[test]
 fn a_reading_of_the_clock_skips_nothing() {
