@@ -159,7 +159,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The size of composite values](composite-sizes.md)
 - [Triggers, handlers and dynamic SQL](triggers.md)
 - [The new features against PostgreSQL, at length](new-features-at-random.md)
-- [Claims on rows](row-claims.md), [one winner among a row's lockers](ended-locks.md), and [LISTEN and NOTIFY](notifications.md)
+- [Claims on rows](row-claims.md), [finding the holders of a lock](lists-of-holders.md), [one winner among a row's lockers](ended-locks.md), and [LISTEN and NOTIFY](notifications.md)
 - [Making an index sooner](quicker-indexes.md)
 - [Streaming a long cursor](streaming.md), [orders that turn](mixed-orders.md), and [look-ups before a newer table](outdated-lookups.md)
 - [Sessions' time zones](time-zones.md)

@@ -494,6 +494,7 @@ impl Run<'_> {
             Input::RowClaims(upkeep) => upkeep.apply(access).map(|()| empty_answer()),
             Input::Sweep(keys) => notifications::sweep(keys, access)
                 .and_then(|()| tidemark_sql::temporary::sweep(keys, access))
+                .and_then(|()| tidemark_sql::advisory::sweep(keys, access))
                 .map(|()| empty_answer()),
             Input::Slot(write) => write.make(access).map(|()| empty_answer()),
             Input::Locks(_) => Err(errors::internal("locks are ended in a program of their own").into()),

@@ -74,6 +74,7 @@ pub async fn serve(
     background.spawn(crate::herald::wake_listeners(front.clone()));
     background.spawn(crate::sweeper::sweep_notifications(front.backend.clone()));
     background.spawn(crate::sweeper::sweep_rooms(front.backend.clone()));
+    background.spawn(crate::sweeper::sweep_holders(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
     background.spawn(close_sessions_while_not_serving(front.clone()));
     background.spawn(stop_dropped_roles(front.clone()));

@@ -1,11 +1,11 @@
-//! Deletes the rows that are left over from [`notifications`] and from [`temporary`] tables.
+//! Deletes the rows that are left over from [`notifications`], from [`temporary`] tables and from dead holders of [`advisory`] locks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_executor::{Call, Input, Program, Statement};
-use tidemark_sql::{notifications, temporary};
+use tidemark_sql::{advisory, notifications, temporary};
 
 use crate::Backend;
 use crate::looks::{look_in_background, next_look};
@@ -13,6 +13,8 @@ use crate::looks::{look_in_background, next_look};
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Several nodes need not sweep the same rows, so each looks this many intervals after the last time, at random.
 const SWEEP_INTERVALS: std::ops::Range<u32> = 2..8;
+/// That reads every holder, and finds only those that have been dead for many minutes.
+const SWEEPS_PER_SWEEP_OF_HOLDERS: u32 = 12;
 
 /// Never returns.
 pub async fn sweep_notifications(backend: Arc<dyn Backend>) {
@@ -37,6 +39,23 @@ pub async fn sweep_rooms(backend: Arc<dyn Backend>) {
             if keys.is_empty() || !delete(keys, &backend).await {
                 break;
             }
+        }
+    }
+}
+
+/// Never returns.
+pub async fn sweep_holders(backend: Arc<dyn Backend>) {
+    loop {
+        for _ in 0..SWEEPS_PER_SWEEP_OF_HOLDERS {
+            next_sweep().await;
+        }
+        let Some(now) = backend.view().map(|view| view.position().tick) else { continue };
+        while let Some(keys) = look_in_background(&backend, move |it| advisory::unswept(now, it)).await {
+            if keys.is_empty() || !delete(keys, &backend).await {
+                break;
+            }
+            // A leader of format 12 deletes none.
+            next_look(SWEEP_INTERVAL).await;
         }
     }
 }

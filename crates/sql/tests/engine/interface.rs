@@ -167,13 +167,14 @@ fn ddl_writes_only_what_it_names_and_keys_can_be_put_in_words() {
 #[test]
 fn a_room_is_swept_once_no_session_holds_its_lock() {
     use tidemark_base::{Access, Direction, Tick};
-    use tidemark_sql::advisory::{Claim, ClaimResult, Holding};
+    use tidemark_sql::advisory::{self, Claim, ClaimResult, Holding};
     use tidemark_sql::temporary::{Room, rooms, sweep, unswept};
 
     let memory = &mut Database::new("").memory;
     let claim = |holder, number, wanted, seconds: u64, access: &mut dyn Access| {
         let (holding, now) = (Holding { number, ..Holding::default() }, Tick(seconds * 1_000_000));
         assert_eq!(Claim { holder, holding, wanted, now, request: None }.make(access).unwrap(), ClaimResult::Granted);
+        advisory::sweep(&advisory::unswept(now, access).unwrap(), access).unwrap();
         // Only the room of the node that dies is left to the background.
         let keys = unswept(None, access).unwrap();
         assert_eq!(keys.len(), usize::from(holder == 8));

@@ -6,6 +6,7 @@ mod freight;
 mod indexes;
 mod interface;
 mod limits;
+mod locks;
 mod memory;
 mod missing_functions;
 mod ownership;

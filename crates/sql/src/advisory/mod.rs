@@ -9,19 +9,24 @@
 //! A long write runs again if a row that it read has changed. So the time and number of the latest claim are in a second row,
 //! the session's **lease**, which holds no locks and which no write reads.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod holders;
+mod lists;
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Direction, Fragment, LayoutId, Row, SiteId, TableId, Tick, encoding};
+use tidemark_base::{Access, Fragment, LayoutId, SiteId, TableId, Tick, encoding};
 
+pub(crate) use self::holders::rooms_in_use;
+use self::holders::{Holders, holder_key, lease_key};
+pub use self::holders::{sweep, unswept};
 use crate::catalog;
 use crate::error::{Result, SqlError, fail, sqlstate};
 use crate::temporary::Room;
 
 const TERM: Duration = Duration::from_secs(15);
-const PAGE_ROWS: usize = 256;
 /// No table has this serial.
 const HOLDERS: TableId = TableId { layout: LayoutId::PRIVATE, serial: TableId::INDEX };
 
@@ -120,8 +125,6 @@ pub enum ClaimResult {
     },
 }
 
-type Holdings = BTreeMap<Bytes, Holding>;
-
 impl Lock {
     fn excludes(self, other: Self) -> bool {
         let bit = |mode: u8| usize::from(mode.wrapping_sub(1) % 8);
@@ -186,31 +189,34 @@ impl Claim {
     }
 
     pub fn make(&self, access: &mut dyn Access) -> Result<ClaimResult> {
-        let (key, mut holding) = (holder_key(self.holder, access), self.holding.clone());
-        let lease_key = lease_key(&key);
-        let stored = valid_holding(&key, access)?;
+        let (lease_key, mut holding) = (lease_key(self.holder, access), self.holding.clone());
+        let row = holding_of(self.holder, access)?;
+        let stored = row.as_ref().filter(|it| it.is_valid(access));
         holding.keepers_turn = turn_as_keeper(access);
         // The run that asked for it went by its own site's log, which may lag.
         if self.wanted.is_some() && holding.keepers_turn.is_none() && access.client_site() != access.site() {
             return Err(crate::scope::locks_are_moving().into());
         }
-        let had_room = stored.as_ref().and_then(|stored| Room::among(&stored.held));
-        let lease = access.get(&lease_key)?.map(|row| decode(&row.value)).transpose()?;
-        match lease.as_ref().or(stored.as_ref()).filter(|_| stored.is_some()) {
+        let had_room = stored.and_then(|stored| Room::among(&stored.held));
+        let lease = access.get(&lease_key)?.map(|row| decode::<Holding>(&row.value)).transpose()?;
+        match lease.as_ref().or(stored).filter(|_| stored.is_some()) {
             None if !holding.held.is_empty() => return Ok(ClaimResult::Lost),
             Some(latest) if latest.number > holding.number => return Ok(ClaimResult::Busy),
             _ => {}
         }
-        let mut result = ClaimResult::Granted;
+        let (mut result, mut holders) = (ClaimResult::Granted, Holders::open(access)?);
         if let Some(wanted) = self.wanted {
-            let others = self.living_others(&key, wanted, access)?;
-            let blockers = || others.values().filter(|other| other.blocks(wanted));
-            let overlaps = self.request.is_some_and(|own| blockers().any(|other| other.requests.contains(&own)));
-            if blockers().next().is_none() {
+            holders.prepare_search(access)?;
+            let (mut is_blocked, mut overlaps) = (false, false);
+            holders.each_blocker((self.holder, wanted, self.now), access, |other| {
+                (is_blocked, overlaps) = (true, self.request.is_some_and(|own| other.requests.contains(&own)));
+                if self.request.is_none() || overlaps { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+            if !is_blocked {
                 holding.held.push(wanted);
                 holding.requests.extend(self.request);
                 holding.awaited = None;
-            } else if holding.is_in_circle(others) {
+            } else if self.is_in_circle(&mut holders, access)? {
                 (result, holding.awaited) = (ClaimResult::Deadlock, None);
             } else {
                 result = ClaimResult::Busy;
@@ -224,12 +230,11 @@ impl Claim {
             holding.held.dedup();
             access
                 .put(lease_key, encoding::encode(&Holding { number: holding.number, ..Holding::default() }).into())?;
-            if stored.is_none_or(|stored| Holding { number: holding.number, ..stored } != holding) {
-                access.put(key, encoding::encode(&holding).into())?;
+            if stored.is_none_or(|stored| Holding { number: holding.number, ..stored.clone() } != holding) {
+                holders.set(self.holder, row.as_ref(), Some(&holding), access)?;
             }
         } else if stored.is_some() {
-            access.delete(key)?;
-            access.delete(lease_key)?;
+            holders.set(self.holder, stored, None, access)?;
         }
         if let Some(room) = had_room.filter(|&room| Room::among(&holding.held) != Some(room)) {
             room.leave(access)?;
@@ -237,24 +242,18 @@ impl Claim {
         Ok(result)
     }
 
-    /// Deletes the rows that have run out and are in the way, and those that ran out long ago.
-    fn living_others(&self, own: &Bytes, wanted: Lock, access: &mut dyn Access) -> Result<Holdings> {
-        let rows = all_rows(access)?;
-        let mut others = Holdings::new();
-        for (key, row) in rows.iter().filter(|(key, _)| *key != own) {
-            let (other, lease_key) = (decode(&row.value)?, lease_key(key));
-            if other.held.is_empty() {
-                continue;
-            }
-            let age = self.now.since(rows.get(&lease_key).unwrap_or(row).position.tick);
-            if age > TERM && other.blocks(wanted) || age > 100 * TERM {
-                access.delete(key.clone())?;
-                access.delete(lease_key)?;
-            } else {
-                others.insert(key.clone(), other);
-            }
+    /// Whether it waits for a session that, in the end, waits for it.
+    fn is_in_circle(&self, holders: &mut Holders, access: &mut dyn Access) -> Result<bool> {
+        let mut awaited = Vec::from_iter(self.holding.awaited.filter(|_| !self.holding.held.is_empty()));
+        let (mut seen, mut is_in_circle) = (BTreeSet::from_iter(awaited.clone()), false);
+        while let Some(lock) = awaited.pop().filter(|_| !is_in_circle) {
+            holders.each_blocker((self.holder, lock, Tick(0)), access, |other| {
+                is_in_circle |= other.awaited.is_some_and(|next| self.holding.blocks(next));
+                awaited.extend(other.awaited.filter(|&next| seen.insert(next)));
+                ControlFlow::Continue(())
+            })?;
         }
-        Ok(others)
+        Ok(is_in_circle)
     }
 }
 
@@ -263,45 +262,15 @@ impl Holding {
         self.held.iter().any(|held| held.excludes(wanted))
     }
 
-    /// Whether it waits for a session that, in the end, waits for it.
-    fn is_in_circle(&self, mut others: Holdings) -> bool {
-        let mut awaited = Vec::from_iter(self.awaited);
-        while let Some(lock) = awaited.pop() {
-            for next in others.extract_if(.., |_, other| other.blocks(lock)).filter_map(|(_, other)| other.awaited) {
-                if self.blocks(next) {
-                    return true;
-                }
-                awaited.push(next);
-            }
-        }
-        false
+    /// A void row is left to run out, like that of a session that has gone.
+    fn is_valid(&self, access: &dyn Access) -> bool {
+        self.keepers_turn.is_none() || self.keepers_turn == turn_as_keeper(access)
     }
-}
-
-/// The holdings and leases of the whole site.
-fn all_rows(access: &mut dyn Access) -> Result<BTreeMap<Bytes, Row>> {
-    let (mut rows, mut span) = (BTreeMap::new(), Fragment::of(&holder_key(0, access)).span());
-    loop {
-        let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
-        rows.extend(page.rows.iter().cloned());
-        if !page.advance(&mut span, Direction::Forward) {
-            break;
-        }
-    }
-    Ok(rows)
-}
-
-/// Those that a session of the site holds.
-pub(crate) fn rooms_in_use(access: &mut dyn Access) -> Result<BTreeSet<Room>> {
-    all_rows(access)?
-        .values()
-        .filter_map(|row| decode(&row.value).map(|it| Room::among(&it.held)).transpose())
-        .collect()
 }
 
 /// Fails unless the session still has these `locks`. It may have released one since it gave the write up as in doubt.
 pub fn require_holder(holder: u64, locks: &[Lock], access: &mut dyn Access) -> Result {
-    let holding = valid_holding(&holder_key(holder, access), access)?;
+    let holding = holding_of(holder, access)?.filter(|holding| holding.is_valid(access));
     let has_all = holding.is_some_and(|holding| locks.iter().all(|lock| holding.held.contains(lock)));
     if has_all { Ok(()) } else { Err(locks_lost().into()) }
 }
@@ -318,10 +287,8 @@ pub fn unprotected_write(keeper: SiteId, access: &dyn Access) -> SqlError {
     ))
 }
 
-/// A void row is left to run out, like that of a session that has gone.
-fn valid_holding(key: &[u8], access: &mut dyn Access) -> Result<Option<Holding>> {
-    let holding = access.get(key)?.map(|row| decode(&row.value)).transpose()?;
-    Ok(holding.filter(|holding| holding.keepers_turn.is_none() || holding.keepers_turn == turn_as_keeper(access)))
+fn holding_of(holder: u64, access: &mut dyn Access) -> Result<Option<Holding>> {
+    access.get(&holder_key(holder, access))?.map(|row| decode(&row.value)).transpose()
 }
 
 fn turn_as_keeper(access: &dyn Access) -> Option<u32> {
@@ -337,17 +304,10 @@ pub fn locks_lost() -> SqlError {
         .with_hint("Call pg_advisory_unlock_all(), or connect again.")
 }
 
-fn holder_key(holder: u64, access: &dyn Access) -> Bytes {
-    Fragment { table: HOLDERS, owner: access.placement().owner_of(access.site()) }.key(&holder.to_be_bytes())
+fn fragment(access: &dyn Access) -> Fragment {
+    Fragment { table: HOLDERS, owner: access.placement().owner_of(access.site()) }
 }
 
-/// The holder's key with its last bit flipped. Holders are random numbers of 64 bits, so that is no other's.
-fn lease_key(holder_key: &[u8]) -> Bytes {
-    let mut key = holder_key.to_vec();
-    *key.last_mut().expect("a key is not empty") ^= 1;
-    key.into()
-}
-
-fn decode(value: &[u8]) -> Result<Holding> {
+fn decode<T: for<'a> Decode<'a, ()>>(value: &[u8]) -> Result<T> {
     Ok(encoding::decode(value).map_err(|_| catalog::unreadable())?)
 }
