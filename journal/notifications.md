@@ -12,8 +12,8 @@
 The feed already has what is needed: the serial order, large transactions in pieces, snapshots, a bound on its size, and an answer that says when a reader is too far behind.
 Reading it obeys the read rule, so the rows of the same commit are readable. The core needed no change.
 
-Each listener has its own cursor, as each backend has in PostgreSQL. So no queue is kept for a slow client. One task on each node reads the feed's end at each new view and
-wakes the listeners, and sleeps while there are none.
+Each listener has its own cursor, as each backend has in PostgreSQL. So no queue is kept for a slow client. One task on each node follows the feed,
+keeps the last 8 MiB of it decoded, and wakes [only the listeners of each channel](bugs/slow_listeners_pass_memory_budget.md). It sleeps while there are none.
 
 The rows themselves are useless once they are in the feed. A fixed set of keys would need no sweeping, but two transactions would then conflict now and then for no reason of their own.
 

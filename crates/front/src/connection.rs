@@ -184,12 +184,12 @@ impl Host for Connection {
         received
     }
 
-    async fn receive_or_hear(&mut self, heard: u64) -> Result<bool, Hangup> {
-        let front = self.front.clone();
+    async fn receive_or_hear(&mut self, news: impl Future<Output = ()>) -> Result<bool, Hangup> {
+        self.front.has_listener.notify_one();
         tokio::select! {
             biased;
             received = self.receive(None, true) => received,
-            () = front.herald.passes(heard) => Ok(false),
+            () = news => Ok(false),
         }
     }
 
@@ -199,9 +199,17 @@ impl Host for Connection {
             bytes.splice(..0, std::mem::take(&mut self.socket.output));
         }
         self.socket.output = std::mem::take(bytes);
-        let sent = if self.socket.try_flush() { Ok(()) } else { Box::pin(self.flush_to_full_socket()).await };
+        let is_sent = self.socket.has_little_output() && self.socket.try_flush();
+        let sent = if is_sent { Ok(()) } else { Box::pin(self.flush_to_full_socket()).await };
         *bytes = std::mem::take(&mut self.socket.output);
         sent
+    }
+
+    fn try_send(&mut self, bytes: &mut Vec<u8>) -> bool {
+        self.socket.output.append(bytes);
+        let is_sent = self.socket.try_flush();
+        *bytes = std::mem::take(&mut self.socket.output);
+        is_sent
     }
 
     async fn send_within(&mut self, bytes: &mut Vec<u8>, time_max: Duration) -> Result<bool, Hangup> {

@@ -47,7 +47,8 @@ pub struct Front {
     /// Wakes the builder of indexes.
     pub new_index: Arc<tokio::sync::Notify>,
     pub coroutines: crate::coroutine::Coroutines,
-    pub herald: crate::herald::Herald,
+    /// Wakes the [herald](crate::herald).
+    pub has_listener: tokio::sync::Notify,
     pub accounts: Accounts,
     pub redirection: Redirection,
     pub wrong_password_warning: LogThrottle,
@@ -87,6 +88,7 @@ impl Front {
                 limits: config.limits.clone(),
                 memory,
                 forecast: Default::default(),
+                hearing: Default::default(),
                 stocks: Default::default(),
                 statements: Default::default(),
             }),
@@ -102,7 +104,7 @@ impl Front {
             gate: Gate::new(&config),
             new_index: Arc::default(),
             coroutines: Default::default(),
-            herald: Default::default(),
+            has_listener: Default::default(),
             accounts: Accounts::new(&config),
             redirection: Redirection::default(),
             wrong_password_warning: LogThrottle::default(),

@@ -57,15 +57,20 @@ pub trait Host {
     /// The session `is_at_rest` if nothing is under way, so that the connection can be ended without breaking anything.
     async fn receive(&mut self, idle_max: Option<Duration>, is_at_rest: bool) -> Result<bool, Hangup>;
 
-    /// As [`Self::receive`] at rest, but it returns `Ok(false)` once the node has notifications after the number `heard`.
-    async fn receive_or_hear(&mut self, _heard: u64) -> Result<bool, Hangup> {
+    /// As [`Self::receive`] at rest, but it returns `Ok(false)` once there is `news` for a listener.
+    async fn receive_or_hear(&mut self, _news: impl Future<Output = ()>) -> Result<bool, Hangup> {
         self.receive(None, true).await
     }
 
     /// Sends `bytes` to the client, and leaves the buffer empty. Once it has failed it always does.
     async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup>;
 
-    /// The same, but it may give up after `time_max`, say false, and leave in the buffer what has yet to be sent.
+    /// Sends what needs no wait, leaves the rest in the buffer, and says whether that was all.
+    fn try_send(&mut self, _bytes: &mut Vec<u8>) -> bool {
+        false
+    }
+
+    /// As [`Self::send`], but it may give up after `time_max`, say false, and leave in the buffer what has yet to be sent.
     async fn send_within(&mut self, bytes: &mut Vec<u8>, _time_max: Duration) -> Result<bool, Hangup> {
         self.send(bytes).await.map(|()| true)
     }
@@ -175,6 +180,7 @@ pub struct Shared {
     pub memory: ClientPools,
     pub forecast: Forecast,
     pub forwarded: crate::Forwarded,
+    pub hearing: Arc<crate::Hearing>,
     pub stocks: Stocks,
     pub statements: KnownStatements,
 }

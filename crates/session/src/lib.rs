@@ -21,6 +21,7 @@
 //! | `History` | What earlier transactions mean for later ones, such as the newest position seen. |
 //! | `Retries` | Which transactions are retries of those that lost, and so get a lease. |
 //! | `Habits` | What the node's blocks go on to read and write, so that they can wait for a window first. |
+//! | [`Hearing`] | The latest notifications, which the node's listeners share. |
 //! | [`Watch`] | What `pg_stat_activity` shows of it. |
 //! | `Runner` | The host. It drives the state machine, and does all its waiting. |
 
@@ -34,6 +35,7 @@ pub mod errors;
 mod forecast;
 mod forwarding;
 mod habits;
+mod hearing;
 mod history;
 mod host;
 mod job;
@@ -62,6 +64,7 @@ mod watch;
 pub use forecast::Forecast;
 pub use forecast::StatementShape;
 pub use forwarding::Forwarded;
+pub use hearing::Hearing;
 pub use host::{Cancelled, Coroutine, Host, Interruption, Location, Metric, Shared, Submission};
 pub use known::KnownStatements;
 pub use limits::Limits;

@@ -4,6 +4,8 @@
 //! commits [writes](publish) them. So they are as atomic and as durable as its rows, and the feed has them in the serial order at
 //! every node. Nobody reads the rows themselves, and the site's leader soon [deletes](sweep) them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Changes, Fragment, Operation, Position, TableId, encoding};
@@ -31,13 +33,33 @@ pub struct Notification {
     pub payload: String,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// That of a row in the feed, from 1 on.
+    pub number: u64,
+    /// Among the notifications of that row.
+    pub index: usize,
+}
+
+pub struct Numbered {
+    pub place: Place,
+    pub position: Position,
+    pub notification: Notification,
+}
+
 /// A stretch of the site's notifications.
 pub struct Heard {
-    /// Each with its number in the feed, which those of one row share.
-    pub notifications: Vec<(u64, Notification)>,
-    /// The number and the position of its end, unless it is empty.
-    pub through: Option<(u64, Position)>,
+    pub notifications: Vec<Arc<Numbered>>,
+    /// It lacks none up to this number.
+    pub end: u64,
     pub has_more: bool,
+}
+
+impl Place {
+    /// The first of the row after the one with this number.
+    pub fn after(number: u64) -> Self {
+        Self { number: number + 1, index: 0 }
+    }
 }
 
 /// As in PostgreSQL, a transaction sends equal notifications only once.
@@ -93,14 +115,20 @@ pub fn last_number(access: &mut dyn Access) -> Result<Option<u64>> {
 
 /// The first few after this number. None if any of them is no longer kept.
 pub fn hear(after: u64, access: &mut dyn Access) -> Result<Option<Heard>> {
+    // That is far quicker than the search for a number.
+    if last_number(access)?.is_some_and(|last| last <= after) {
+        return Ok(Some(Heard { notifications: Vec::new(), end: after, has_more: false }));
+    }
     let Changes::Found(page) = access.changes(fragment(access), after, CHANGES_AT_ONCE)? else { return Ok(None) };
     let mut notifications = Vec::new();
     for change in page.rows.iter().filter(|change| change.operation != Operation::Delete) {
         let row: Vec<Notification> = encoding::decode(&change.value).map_err(|_| catalog::unreadable())?;
-        notifications.extend(row.into_iter().map(|it| (change.seq, it)));
+        notifications.extend(row.into_iter().enumerate().map(|(index, notification)| {
+            Arc::new(Numbered { place: Place { number: change.seq, index }, position: change.position, notification })
+        }));
     }
-    let through = page.rows.last().map(|change| (change.seq, change.position));
-    Ok(Some(Heard { notifications, through, has_more: page.is_full }))
+    let end = page.rows.last().map_or(after, |change| change.seq);
+    Ok(Some(Heard { notifications, end, has_more: page.is_full }))
 }
 
 /// The keys of some rows that have yet to be swept.

@@ -127,10 +127,14 @@ impl Socket {
         }
     }
 
+    pub fn has_little_output(&self) -> bool {
+        self.output.len() <= IDLE_BUFFER_BYTES
+    }
+
     /// Sends the output, if that needs no wait. Otherwise what is left stays there, for [`Self::flush`].
     pub fn try_flush(&mut self) -> bool {
         let context = &mut Context::from_waker(Waker::noop());
-        if self.broken || self.output.len() > IDLE_BUFFER_BYTES {
+        if self.broken {
             return false;
         }
         if !self.output.is_empty() {

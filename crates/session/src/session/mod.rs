@@ -336,7 +336,7 @@ impl<H: Host> Session<H> {
             self.report_settings(Some(&before));
         }
         if self.listening.is_on() {
-            Box::pin(self.pass_notifications_on()).await?;
+            Box::pin(self.pass_notifications_on(true)).await?;
         }
         self.runner.watch.rest(self.block.status, self.runner.host.now());
         reply::ready_for_query(&mut self.replies.output, self.block.reported_status());
@@ -591,7 +591,7 @@ impl<H: Host> Session<H> {
         self.portals.clear();
         self.replies.end_transaction();
         self.cursors.end_transaction(has_committed);
-        self.listening.end_transaction(has_committed);
+        self.listening.end_transaction(has_committed, &self.runner.shared.hearing);
     }
 }
 

@@ -535,6 +535,7 @@ impl Simulation {
                 limits,
                 memory,
                 forecast: Default::default(),
+                hearing: Default::default(),
                 stocks: Default::default(),
                 statements: Default::default(),
             }),

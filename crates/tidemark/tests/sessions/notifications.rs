@@ -102,3 +102,22 @@ fn a_forwarded_write_notifies_at_its_owner() {
     wire.check("COMMIT", "COMMIT; idle");
     assert_eq!(hear(&mut listener, 1), "a:from B");
 }
+
+#[test]
+fn a_listener_that_stops_reading_falls_behind_what_its_node_keeps_and_still_hears_all_in_order() {
+    let (cluster, mut slow, mut wire) = start();
+    let mut quiet = Wire::connect(&cluster.dsn("A"));
+    slow.check("LISTEN a; LISTEN b", "LISTEN; LISTEN; idle");
+    quiet.check("LISTEN c", "LISTEN; idle");
+    let channel = "(ARRAY['a', 'b', 'nobody'])[1 + g % 3]";
+    for first in (0..6000).step_by(500) {
+        let series = format!("generate_series({first}, {first} + 499) g");
+        wire.value(&format!("SELECT count(pg_notify({channel}, repeat('x', 7000) || g)) FROM {series}"));
+    }
+    wire.check("NOTIFY c, 'alone'", "NOTIFY; idle");
+    assert_eq!(hear(&mut quiet, 1), "c:alone");
+    for number in (0..6000).filter(|number| number % 3 < 2) {
+        assert_eq!(hear(&mut slow, 1), format!("{}:{}{number}", ["a", "b"][number % 3], "x".repeat(7000)));
+    }
+    slow.check("NOTIFY b, 'own'", "NOTIFY; b:own; idle");
+}
