@@ -23,4 +23,4 @@ The file is made after the stop's frame, and only for a new stop, so a write tha
 **Test.** `tests/defects/disks/one_full_disk_stops_site.py`, unchanged, now has a write after 0.1 s. `replaced_keeper_vouches_for_full_disk.py` now goes through this path, and shows that the old keeper vouches for nothing.
 There are also scripts in the simulator's `restart_rule.rs` and in `consensus/tests/seats/stopping.rs`, and a test of the folder.
 
-**What is left.** A disk that hangs after its node has started cannot delete either, and there the old argument holds. Nor is it done before format 12, since the last release would not notice the missing file.
+**What is left.** A disk that hangs cannot delete either, so the file [now goes sooner](one_hung_disk_stops_site_of_three.md). It is not done before format 12, since the last release would not notice the missing file.

@@ -144,8 +144,8 @@ pub struct Consensus {
     /// Since when a census has been showing that committed entries may be lost.
     loss_suspected_at: Option<Moment>,
     stop: Option<Stop>,
-    /// Whether it has given out [`Output::WithdrawStop`].
-    is_withdrawing_stop: bool,
+    /// Set once it has given out [`Output::WithdrawStop`]. That keeper may still vouch for this process, though for no later one.
+    withdrawn_keeper: Option<Incarnation>,
     /// Once another process has taken this one's seat: whether that is known to be running.
     superseded: Option<bool>,
     started_at: Moment,
@@ -212,7 +212,7 @@ impl Consensus {
             foreign_since: None,
             loss_suspected_at: None,
             stop: None,
-            is_withdrawing_stop: false,
+            withdrawn_keeper: None,
             superseded: None,
             started_at: now,
             has_claimed: false,

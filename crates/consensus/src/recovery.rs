@@ -20,8 +20,8 @@
 //! a disk that had been rolled back.
 //!
 //! The keeper's machine may be replaced, and return knowing nothing of that. Only the stopped node's disk can then show
-//! it. So that disk names its keeper, and the keeper's successor does not join by a census while the disk cannot save. A disk
-//! that is only full then withdraws the stop, which needs no room.
+//! it. So that disk names its keeper, and the keeper's successor does not join by a census while the disk cannot save. So that
+//! this seldom matters, a node withdraws the stop from its disk as soon as it meets another process. That needs no room.
 
 use minicbor::{Decode, Encode};
 

@@ -105,12 +105,13 @@ impl Consensus {
         self.recovery.forget_keeper();
     }
 
-    /// The keeper's successor waits for this disk to save its claim. If it cannot, it is as good that nobody can vouch for it any more.
-    fn withdraw_stop_if_awaited(&mut self) {
-        let Some((member, keeper)) = self.recovery.state().keeper else { return };
-        let is_replaced = !self.recovery.seats().of(member).is_held_by(keeper);
-        if is_replaced && !self.saves_seats() && !self.recovery.has_stopped() && !self.is_withdrawing_stop {
-            self.is_withdrawing_stop = true;
+    /// The keeper's successor would wait for this disk to save its claim, and by then the disk may hang. So as soon as this process has met
+    /// another than its keeper, the stop counts for no later one. The keeper would hear of this process from that other, and vouch for none.
+    fn withdraw_stop_if_witnessed(&mut self) {
+        let Some((_, keeper)) = self.recovery.state().keeper else { return };
+        let is_witnessed = self.members.others().any(|it| self.incarnation_of(it).is_some_and(|it| it != keeper));
+        if is_witnessed && !self.recovery.has_stopped() && self.withdrawn_keeper.is_none() {
+            self.withdrawn_keeper = Some(keeper);
             self.outbox.push(Output::WithdrawStop);
         }
     }
@@ -152,7 +153,7 @@ impl Consensus {
         if let Some(is_rival_running) = self.superseded {
             return Err(DiskError::Superseded { is_rival_running });
         }
-        self.withdraw_stop_if_awaited();
+        self.withdraw_stop_if_witnessed();
         if self.is_voter() {
             return Ok(());
         }
@@ -264,8 +265,8 @@ impl Consensus {
         if crate::Mistake::IgnoreGracefulStop.is_planted() {
             return false;
         }
-        let keeper = self.recovery.state().keeper;
-        keeper.is_some_and(|(_, process)| self.members.vouchers(seat).any(|it| it == (process, self.final_state())))
+        let keeper = self.recovery.state().keeper.map(|(_, process)| process).or(self.withdrawn_keeper);
+        keeper.is_some_and(|process| self.members.vouchers(seat).any(|it| it == (process, self.final_state())))
     }
 
     /// Whether `member`'s disk may still name, as its keeper, the earlier process whose stop is on record for it.

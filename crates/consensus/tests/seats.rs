@@ -63,6 +63,7 @@ struct Process {
     ended: Option<DiskError>,
     /// No write is reported as synced.
     is_hung: bool,
+    can_withdraw: bool,
 }
 
 struct Group {
@@ -120,7 +121,8 @@ impl Group {
         let mut consensus =
             Consensus::start(config, Arc::new(disk.clone()), EntryId::default(), self.now, random).unwrap();
         consensus.store = StoreCondition { is_usable: true, ..StoreCondition::default() };
-        self.processes.push(Process { member, consensus, disk, applied: Vec::new(), ended: None, is_hung: false });
+        let (applied, ended, is_hung, can_withdraw) = Default::default();
+        self.processes.push(Process { member, consensus, disk, applied, ended, is_hung, can_withdraw });
         self.processes.len() - 1
     }
 
@@ -189,8 +191,12 @@ impl Process {
         }
         self.consensus.drain(&mut outputs);
         for output in &outputs {
-            let Output::WriteLog(write) = output else { continue };
-            self.disk.write(write);
+            if let Output::WriteLog(write) = output {
+                self.disk.write(write);
+            } else if matches!(output, Output::WithdrawStop) && self.can_withdraw {
+                self.disk.state.recovery.keeper = None;
+                self.consensus.stop_withdrawn();
+            }
         }
         for entry in self.consensus.committed_after(LogIndex(self.applied.len() as u64)) {
             self.consensus.identify(LOG_ID).unwrap();

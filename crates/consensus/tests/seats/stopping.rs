@@ -47,3 +47,35 @@ fn a_site_goes_on_once_a_full_disk_has_withdrawn_its_stop_and_the_keeper_then_vo
     group.run(&[keeper, again]);
     assert!(!group.processes[again].consensus.is_voter(), "neither has the write");
 }
+
+/// The stopped node starts again and meets only the third. With `hangs`, its disk then hangs and the keeper is replaced.
+#[test]
+fn a_stop_is_withdrawn_before_the_disk_can_hang_and_still_counts_for_the_process_that_withdrew_it() {
+    for hangs in [true, false] {
+        let mut group = Group::new(3);
+        let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+        let (stopped, third) = ((keeper + 1) % 3, (keeper + 2) % 3);
+        group.processes[stopped].consensus.stop(group.now);
+        group.run(&[0, 1, 2]);
+        let witness = group.restart(stopped);
+        group.processes[witness].can_withdraw = true;
+        group.run(&[witness]);
+        assert!(
+            group.processes[witness].disk.state.recovery.keeper.is_some(),
+            "a start that meets nobody uses nothing up"
+        );
+        group.run(&[witness, third]);
+        let disk = group.processes[witness].disk.clone();
+        if !hangs {
+            group.run(&[witness, keeper]);
+            return assert!(group.processes[witness].consensus.is_voter(), "the keeper has vouched for it");
+        }
+        (group.processes[witness].can_withdraw, group.processes[witness].is_hung) = (false, true);
+        let twin = group.restart(keeper);
+        group.run(&[twin, third, witness]);
+        group.write(&[twin, third]);
+        let again = group.start_on(stopped as u8, disk);
+        group.run(&[keeper, again]);
+        assert!(!group.processes[again].consensus.is_voter(), "neither has the write");
+    }
+}

@@ -115,10 +115,7 @@ impl Disk {
     pub fn withdraw_stop(self: Arc<Self>) {
         let withdraw = move || match self.folder.withdraw_stop() {
             Err(DiskError::Full(_)) => {}
-            Ok(()) => {
-                info!("the disk cannot record another node's restart, so it has withdrawn its graceful stop");
-                self.mailbox.post(Event::Input(Input::StopWithdrawn));
-            }
+            Ok(()) => self.mailbox.post(Event::Input(Input::StopWithdrawn)),
             Err(error) => self.fail(&error),
         };
         if let Err(error) = process::spawn("withdraw", withdraw) {
