@@ -18,6 +18,17 @@ Local bookings would take a longer wait for every closing, or trust in the wall 
 1.8 s from a round trip of 1.3 s. That spreads one port's line to all the others, so it was not built. The script gives 704 ms and five refusals, as before.
 
 **A third look** found no gap in that argument. A witness does not help, since the script has two sites and the slow one's pings are late for any. Of three promises one would have to go: a closing is seen everywhere once it is answered,
-it is answered within 1.8 s, and no wall clock is trusted. `allow_stale` gives up the first for the tables that it names. That was not tried on this script.
+it is answered within 1.8 s, and no wall clock is trusted. `allow_stale` gives up the first for the tables that it names.
+
+**A fourth look** began from the thought that such a booking commits at a port that is cut off, and so should at one that is only slow. **That thought was wrong.** One run each, median of three, in ms:
+
+| B's uplink | a booking of B's own rows | one that also reads A's `free > 0` | the same under `allow_stale` |
+| --- | --- | --- | --- |
+| sound | 1 | 3 | 1 |
+| 1.5 s late | 4 | 684 | 2 |
+| 3.2 s late | 2 | `55T02` | 4 |
+| cut | 4 | `55T02` | `55T02` |
+
+So a slow port is never served worse than one that is cut off. What is left on paper is the second fix above, which would put the waiting off for under 20 s and then fail in the same way. It was not built.
 
 **Test.** The script of this name, which is expected to fail.
