@@ -95,6 +95,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [What an ORM needs, at many sites](relations.md), and [an example application that spreads over them](booking-desk.md)
 - [A cursor that names its history](feed-cursors.md)
 - [Logical replication, made from the feeds](logical-replication.md), and [unique values that change hands](handed-unique-values.md)
+- [Work that grows with the data](work-that-grows-with-the-data.md)
 - [A slot goes by the catalog as it was](slots-and-the-past.md)
 - [One time for all parts of `each`](one-time-for-each.md)
 - [A long report must not delay bookings](long-reports.md)

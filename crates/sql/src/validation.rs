@@ -13,6 +13,7 @@
 //! A `CHECK` or `NOT NULL` is proved in the same way, by a validation that has a [`RowRule`] and no entries. A row that breaks
 //! the rule before the owner has vouched for it fails the validation, and one that would afterwards is refused. A new foreign
 //! key has a rule on its parent, which asks nothing of the rows that there are, and refuses only the writes that take a key away.
+//! Where the statement's transaction may be mending the rows, those that break a rule are only listed as suspects, for it to try again.
 //!
 //! An owner may be lost, and its holders' copies then take the place of its rows. So it does not say that its part is built until they
 //! have those rows as they were proved: see [`give_verdict`].
@@ -175,7 +176,7 @@ impl Validation {
     }
 
     pub(crate) fn finding_in(&self, table: &Table, access: &mut dyn Access) -> Result<Finding> {
-        let Some(index) = self.place_in(table).map(|at| &table.indexes[at]) else { return Ok(Finding::Absent) };
+        let Some(index) = self.trial_in(table) else { return Ok(Finding::Absent) };
         let mut finding = Finding::Passed;
         for owner in table.owners(access.placement()) {
             let stored = access.get(&verdict_key(&self.name, owner, access))?.map(|row| decode::<Verdict>(&row.value));
@@ -204,11 +205,16 @@ impl Validation {
 
     /// For one that has not passed. Fails if that is because the statement's own transaction has ended it, by changing a type.
     pub(crate) fn require_not_outdated(&self, access: &mut dyn Access) -> Result {
+        if self.is_outdated(access)? { Err(needs_own_type().into()) } else { Ok(()) }
+    }
+
+    pub(crate) fn is_outdated(&self, access: &mut dyn Access) -> Result<bool> {
         let key = catalog::key(VALIDATION, &self.name);
-        match access.keys_written(Fragment::of(&key)).contains(&key) && access.get(&key)?.is_none() {
-            true => Err(needs_own_type().into()),
-            false => Ok(()),
-        }
+        Ok(access.has_written(&key) && access.get(&key)?.is_none())
+    }
+
+    pub(crate) fn trial_in<'table>(&self, table: &'table Table) -> Option<&'table Index> {
+        self.place_in(table).map(|at| &table.indexes[at])
     }
 
     /// Makes it the index that the statement asked for, once it has passed. The caller must then write `table`.
@@ -365,19 +371,37 @@ pub fn note_duplicate_write(
     }
 }
 
-/// A write has broken the rule that `trial` is for. It is refused only if the owner has vouched that no row does.
+/// Lists the row at `key`, which has broken the rule that `trial` is for.
+pub fn note_suspected_row(trial: &Index, key: &[u8], access: &mut dyn Access) -> Result {
+    let suspect = trial.suspects(Fragment::of(key).owner).key(&key[Fragment::BYTES..]);
+    Ok(access.put(suspect, Bytes::new()).map(drop)?)
+}
+
+/// The keys of the rows that are listed at the start of `rest`, which is a part of some suspects and is left None at their end.
+pub fn next_suspected_rows(table: &Table, rest: &mut Option<Span>, access: &mut dyn Access) -> Result<Vec<Bytes>> {
+    let Some(mut span) = rest.take() else { return Ok(Vec::new()) };
+    let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
+    *rest = page.advance(&mut span, Direction::Forward).then_some(span);
+    Ok(page.rows.iter().map(|(suspect, _)| table.indexed_row(suspect, &suspect[Fragment::BYTES..])).collect())
+}
+
+/// A write at `key` has broken the rule that `trial` is for. It is refused only if the owner has vouched that no row does.
 pub fn note_breaking_write(
     table: &Table,
     trial: &Index,
-    owner: OwnerId,
+    key: &[u8],
     context: &Context,
     access: &mut dyn Access,
 ) -> Result {
+    let owner = Fragment::of(key).owner;
     let mut progress = indexing::progress(trial, owner, access)?;
+    // A child's transaction may yet write its parent.
+    let may_be_mended = trial.rule.as_ref().is_some_and(|it| it.may_be_mended(owner) || it.reference.is_some());
     match progress.stage {
         Stage::Built if !is_own(trial, context, access)? => {
             Err(pending(format!("a constraint is being added to {}, and this write would break it", table.name)).into())
         }
+        Stage::Building if may_be_mended => note_suspected_row(trial, key, access),
         Stage::Building if !progress.is_spoilt => {
             progress.is_spoilt = true;
             indexing::save(trial, owner, &progress, access)
@@ -386,18 +410,14 @@ pub fn note_breaking_write(
     }
 }
 
-/// A write has taken away values that `trial` is to keep. It is refused only if the owner has promised to keep them.
-pub fn note_lost_key(
-    table: &Table,
-    trial: &Index,
-    owner: OwnerId,
-    context: &Context,
-    access: &mut dyn Access,
-) -> Result {
-    if indexing::progress(trial, owner, access)?.stage != Stage::Built || is_own(trial, context, access)? {
-        return Ok(());
-    }
-    Err(pending(format!("a foreign key to {} is being added, and this write might break it", table.name)).into())
+/// Whether `owner` has promised to keep the values that `trial` is to keep, from this writer.
+pub fn keeps_keys(trial: &Index, owner: OwnerId, context: &Context, access: &mut dyn Access) -> Result<bool> {
+    Ok(indexing::progress(trial, owner, access)?.stage == Stage::Built && !is_own(trial, context, access)?)
+}
+
+/// For a write that takes such values away.
+pub fn key_is_kept(table: &Table) -> SqlError {
+    pending(format!("a foreign key to {} is being added, and this write might break it", table.name))
 }
 
 /// Whether the writer is the transaction that asked for `trial`. Its write comes before the constraint, and so is not refused:

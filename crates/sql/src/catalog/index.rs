@@ -13,7 +13,7 @@ use tidemark_value::Zone;
 use tidemark_value::{SqlError, Type, Value, key};
 
 use super::layout::KEY_BYTES_MAX;
-use super::{IndexExpression, IndexForm, Table, TableColumn};
+use super::{ForeignKey, IndexExpression, IndexForm, Table, TableColumn};
 use crate::error::{fail, sqlstate};
 use crate::plan::Formulas;
 use crate::syntax::schema_tree::IndexKind;
@@ -41,7 +41,7 @@ pub struct Index {
     /// Whether it was made with its table, so that no row has ever lacked an entry.
     #[n(6)]
     pub always_built: bool,
-    /// Makes it the validation of a rule. It then has no entries, and only its owners' progress.
+    /// Makes it the validation of a rule. It then has no entries, and only its owners' progress. A row that its `form` selects breaks the rule.
     #[n(7)]
     pub rule: Option<RowRule>,
     /// For each of `columns`, unless none was declared with more than its name. This is only shown.
@@ -111,6 +111,24 @@ pub struct RowRule {
     /// That of the session which asks for it, unless that is UTC. From format 12 on.
     #[n(5)]
     pub time_zone: Option<String>,
+    /// The owners whose rows the statement's own transaction may be mending. One of those that breaks the rule is only a suspect. From format 13 on.
+    #[n(6)]
+    pub mended_owners: Option<Vec<OwnerId>>,
+    /// With `kept_columns`, only a row that has a child under this key must keep them. Without, every row must have its parent. From format 13 on.
+    #[n(7)]
+    pub reference: Option<Box<TriedReference>>,
+}
+
+/// A foreign key that is being validated.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct TriedReference {
+    #[n(0)]
+    pub key: ForeignKey,
+    #[n(1)]
+    pub child: (String, TableId),
+    /// In the child's rule: the name and the id of the validation that keeps the parents.
+    #[n(2)]
+    pub keeper: Option<(String, TableId)>,
 }
 
 impl RowRule {
@@ -130,7 +148,13 @@ impl RowRule {
             table_name,
             kept_columns: vec![],
             time_zone: None,
+            mended_owners: None,
+            reference: None,
         }
+    }
+
+    pub fn may_be_mended(&self, owner: OwnerId) -> bool {
+        self.mended_owners.as_ref().is_some_and(|owners| owners.contains(&owner))
     }
 }
 

@@ -33,7 +33,7 @@ pub use foreign_key::{Deferral, ForeignKey, ReferenceRules, ReferentialAction};
 pub use function::{Argument, Function, Language, Signature, signature};
 pub use grants::{EVERY_ROLE, Grants, Privilege};
 pub use history_start::HistoryStart;
-pub use index::{ColumnStyle, Index, IndexEntry, RowRule};
+pub use index::{ColumnStyle, Index, IndexEntry, RowRule, TriedReference};
 pub use index_form::{IndexExpression, IndexForm};
 pub use layout::{decode_key, summarize};
 use minicbor::{Decode, Encode};
@@ -301,6 +301,11 @@ impl<'run> Catalog<'run> {
     /// Takes the name. The index itself is part of its table's entry.
     pub fn put_index(&mut self, index: &Index, table: &Table) -> Result<(), Stop> {
         self.write(key(INDEX, &index.name), &Entry::Index(table.name.clone()))
+    }
+
+    /// Whether this transaction has given the index its name.
+    pub fn has_named_index(&self, index: &Index) -> bool {
+        self.access.has_written(&key(INDEX, &index.name))
     }
 
     pub fn free_name(&mut self, index: &Index) -> Result<(), Stop> {

@@ -248,7 +248,7 @@ pub fn prove_check(table: &Table, check: &Check, statement: &mut Statement, cata
     let holds_for_older_rows = column::satisfies_when_absent(table, check, statement, catalog)?;
     let rule = Rule {
         predicate: check.source.clone(),
-        is_of_one_row: true,
+        reference: None,
         holds_for_older_rows,
         shown: &[],
         violation: &violation,

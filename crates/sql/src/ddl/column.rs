@@ -243,7 +243,7 @@ fn prove_not_null(table: &mut Table, at: usize, statement: &mut Statement, catal
     let holds_for_older_rows = at >= table.older_columns && !table.is_null_in_older_rows(at);
     let rule = Rule {
         predicate: format!("{} IS NOT NULL", quoted(name)),
-        is_of_one_row: true,
+        reference: None,
         holds_for_older_rows,
         shown: &[],
         violation: &violation,

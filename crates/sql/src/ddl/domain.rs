@@ -120,7 +120,7 @@ fn prove(
             };
             let predicate = about_column(condition, &column.name)?;
             let rule =
-                Rule { predicate, is_of_one_row: true, holds_for_older_rows: false, shown: &[], violation: &violation };
+                Rule { predicate, reference: None, holds_for_older_rows: false, shown: &[], violation: &violation };
             proof::prove(&mut catalog.table_to_change(&table.name)?, &rule, statement, catalog)?;
         }
     }

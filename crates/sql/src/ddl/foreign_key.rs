@@ -98,7 +98,10 @@ pub fn refresh(child: &str, name: &str, validates: bool, statement: &mut Stateme
     if validates || key.is_valid && key.crossings != reference.key.crossings {
         keep_parents(child, name, statement, catalog)?;
     }
-    if validates && !is_trusted(statement) { prove(&reference, statement, catalog) } else { Ok(()) }
+    if !validates || is_trusted(statement) {
+        return Ok(());
+    }
+    catalog.reference(child, name)?.map_or(Ok(()), |refreshed| prove(&refreshed, statement, catalog))
 }
 
 fn is_trusted(statement: &Statement) -> bool {
@@ -164,7 +167,13 @@ fn prove(reference: &Reference, statement: &mut Statement, catalog: &mut Catalog
     let violation = |values: &[_]| reference.missing_parent(values);
     proof::prove(
         &mut (**child).clone(),
-        &Rule { predicate, is_of_one_row: false, shown: &key.columns, holds_for_older_rows, violation: &violation },
+        &Rule {
+            predicate,
+            reference: Some(reference),
+            shown: &key.columns,
+            holds_for_older_rows,
+            violation: &violation,
+        },
         statement,
         catalog,
     )

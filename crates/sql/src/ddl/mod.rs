@@ -27,6 +27,7 @@ mod publication;
 mod rename;
 mod rewrite;
 mod sequence;
+mod stepwise;
 mod table;
 pub mod temporary;
 mod texts;
@@ -37,7 +38,7 @@ mod user_type;
 mod view;
 
 use tidemark_base::Access;
-use tidemark_value::{Context, SqlState, Value};
+use tidemark_value::{Context, SqlState, Type, Value};
 
 pub use self::column::widens;
 use self::dependents::Removal;
@@ -215,13 +216,22 @@ impl Statement<'_> {
 
     /// Runs a statement on rows, under the session's search path. No scope narrows it.
     fn query(&mut self, text: &str, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
+        self.query_with(text, (&[], &[]), catalog)
+    }
+
+    fn query_with(
+        &mut self,
+        text: &str,
+        (types, values): (&[Type], &[Value]),
+        catalog: &mut Catalog,
+    ) -> Result<Vec<Vec<Value>>> {
         let settings = self.context.session.settings.clone();
         if let Some(unscoped) = &mut self.context.session.settings {
             std::sync::Arc::make_mut(unscoped).retain(|(name, _)| name != SCOPE);
         }
         let caller =
             crate::Caller { draws: self.draws.as_deref_mut(), raised: Some(self.raised), ..crate::Caller::default() };
-        let answer = self.engine.execute_portal(text, &[], &[], caller, self.context, catalog.access);
+        let answer = self.engine.execute_portal(text, types, values, caller, self.context, catalog.access);
         self.context.session.settings = settings;
         Ok(answer?.rows)
     }

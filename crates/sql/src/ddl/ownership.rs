@@ -256,7 +256,7 @@ pub fn require_drawn_ids(table: &Table, statement: &mut Statement, catalog: &mut
     let what = "ids that the sequence may have yet to give, in the rows of a table whose owner is outside its key";
     let rule = proof::Rule {
         predicate: format!("NOT ({})", tests.join(" OR ")),
-        is_of_one_row: true,
+        reference: None,
         holds_for_older_rows: false,
         shown: &[],
         violation: &|_| unsupported(what, &hint),

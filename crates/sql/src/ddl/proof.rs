@@ -3,24 +3,25 @@
 //! A statement sees only the rows of its own site. That is enough if the table is new, or if no other site may write it, as
 //! at the home of a table without an owner column. It then also sees what its own transaction has written, which a
 //! migration relies on when it fills a column and makes it NOT NULL. Otherwise each owner tries its own rows, in a
-//! [`Validation`].
+//! [`Validation`]. So does this site, if its rows are many: see [`stepwise`].
 
 use tidemark_base::{Fragment, OwnerId, Stop};
 use tidemark_value::Zone;
 use tidemark_value::{SqlError, Value};
 
-use super::{Statement, texts};
+use super::{Statement, stepwise, texts};
 use crate::catalog::{Catalog, RowRule, Table, literal, quoted, search_path, written_name};
 use crate::compile::{Setting, compile_rule};
 use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::plan::Reference;
 use crate::validation::{Finding, Validation};
 
 /// What must hold for every row.
 pub struct Rule<'rule> {
     /// In SQL. It may be NULL, as a CHECK may.
     pub predicate: String,
-    /// Whether it looks at nothing but the row.
-    pub is_of_one_row: bool,
+    /// The foreign key that it stands for. Any other looks at nothing but the row.
+    pub reference: Option<&'rule Reference>,
     /// Whether it is known to hold for every row that this transaction has not written.
     pub holds_for_older_rows: bool,
     /// The error for a row that breaks it, given the values of the columns that are `shown`.
@@ -28,26 +29,45 @@ pub struct Rule<'rule> {
     pub violation: &'rule dyn Fn(&[Value]) -> SqlError,
 }
 
+impl Rule<'_> {
+    /// For the answer to a [`query_for_breach`].
+    pub fn require_none(&self, rows: &[Vec<Value>]) -> Result {
+        rows.first().map_or(Ok(()), |row| Err((self.violation)(&row[..self.shown.len()]).into()))
+    }
+}
+
 /// A validation that has passed is taken out of `table`, and out of its entry in the catalog.
 pub fn prove(table: &mut Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    let owners = written_here(table, catalog);
-    let is_changed = |&owner: &OwnerId| !catalog.access.keys_written(Fragment { table: table.id, owner }).is_empty();
-    let changed: Vec<_> = owners.into_iter().filter(is_changed).collect();
-    let is_proved_here = hold_if_here(table, catalog)? || rule.holds_for_older_rows;
-    if is_proved_here || !changed.is_empty() {
-        scan(table, rule, statement, catalog)?;
+    let (changed, is_here) = (changed_owners(table, catalog), hold_if_here(table, catalog)?);
+    if table.is_new() || table.id.is_temporary() {
+        return scan(table, rule, statement, catalog);
     }
-    if is_proved_here {
-        return Ok(());
+    if rule.holds_for_older_rows {
+        return match changed.is_empty() || stepwise::sample_if_large(table, catalog)?.is_some() {
+            true => stepwise::try_own_rows(table, rule, statement, catalog),
+            false => scan(table, rule, statement, catalog),
+        };
+    }
+    if is_here {
+        let is_settled = stepwise::prove(table, rule, (&changed, None), statement, catalog)?;
+        return if is_settled { Ok(()) } else { scan(table, rule, statement, catalog) };
     }
     let Some(on_trial) = for_older_rows(table, rule, statement, catalog)? else {
-        scan(table, rule, statement, catalog)?;
+        if stepwise::sample_if_large(table, catalog)?.is_none() {
+            scan(table, rule, statement, catalog)?;
+        }
         let hint = match &table.home {
             Some(home) => format!("Run it at {home}, the table's home."),
             None => "Add NOT VALID to check only new writes, or commit the new column first.".to_owned(),
         };
         return Err(unsupported("this constraint on rows that other sites write", &hint).into());
     };
+    if !changed.is_empty() {
+        if stepwise::prove(table, rule, (&changed, Some(&on_trial)), statement, catalog)? {
+            return Ok(());
+        }
+        scan(table, rule, statement, catalog)?;
+    }
     // An owner's verdict knows nothing of this transaction's writes, so the scan stands in for it. That goes for a group too:
     // another member's write is either before the scan, or finds the constraint.
     let validation = Validation {
@@ -82,7 +102,7 @@ pub fn keep_keys(
 }
 
 /// If the validation has passed, the rows of the `held` owners are held until the change is in force.
-fn conclude_or_await(
+pub fn conclude_or_await(
     table: &mut Table,
     validation: Validation,
     held: &[OwnerId],
@@ -107,22 +127,34 @@ fn conclude_or_await(
 
 /// Fails if a row that this site writes breaks the rule.
 fn scan(table: &Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let query = query_for_breach(table, rule, &written_here_condition(table, catalog), catalog)?;
+    rule.require_none(&statement.query(&query, catalog)?)
+}
+
+/// The query for a row that meets the `condition` and breaks the rule.
+pub fn query_for_breach(table: &Table, rule: &Rule, condition: &str, catalog: &mut Catalog) -> Result<String> {
     let shown: Vec<_> = table.column_names(rule.shown).into_iter().map(quoted).chain(["1".to_owned()]).collect();
-    let (name, owners) = (written_name(&table.name), written_here_condition(table, catalog));
-    // The functions that it calls go by the session's search path, but its own names by the table's.
+    let (name, predicate) = (written_name(&table.name), predicate_for_session(table, rule, catalog)?);
+    Ok(format!("SELECT {} FROM {name} WHERE {condition} AND NOT ({predicate}) LIMIT 1", shown.join(", ")))
+}
+
+/// The functions that it calls go by the session's search path, but its own names by the table's.
+pub fn predicate_for_session(table: &Table, rule: &Rule, catalog: &mut Catalog) -> Result<String> {
     let (row, path) = (Setting::Row(table.clone().into()), search_path(catalog.access));
-    let predicate = match rule.is_of_one_row {
-        true => texts::pin(&rule.predicate, &row, table.search_path.as_deref(), path.as_deref(), catalog)?,
-        false => rule.predicate.clone(),
-    };
-    let query = format!("SELECT {} FROM {name} WHERE {owners} AND NOT ({predicate}) LIMIT 1", shown.join(", "));
-    let rows = statement.query(&query, catalog)?;
-    rows.first().map_or(Ok(()), |row| Err((rule.violation)(&row[..rule.shown.len()]).into()))
+    match rule.reference {
+        None => texts::pin(&rule.predicate, &row, table.search_path.as_deref(), path.as_deref(), catalog),
+        Some(_) => Ok(rule.predicate.clone()),
+    }
 }
 
 /// The rule as other sites can try it, which know nothing of the columns that this transaction has added.
-fn for_older_rows(table: &Table, rule: &Rule, statement: &Statement, catalog: &mut Catalog) -> Result<Option<RowRule>> {
-    if !rule.is_of_one_row {
+pub fn for_older_rows(
+    table: &Table,
+    rule: &Rule,
+    statement: &Statement,
+    catalog: &mut Catalog,
+) -> Result<Option<RowRule>> {
+    if rule.reference.is_some() {
         return Ok(None);
     }
     let mut on_trial = RowRule::new(table, &rule.predicate);
@@ -164,7 +196,13 @@ pub fn written_here(table: &Table, catalog: &Catalog) -> Vec<OwnerId> {
     table.owners(placement).into_iter().filter(|&owner| placement.writers(owner).contains(&site)).collect()
 }
 
-/// The same as a condition on its rows.
+/// Those of them whose rows this transaction has written.
+pub fn changed_owners(table: &Table, catalog: &Catalog) -> Vec<OwnerId> {
+    let is_changed = |&owner: &OwnerId| !catalog.access.keys_written(Fragment { table: table.id, owner }).is_empty();
+    written_here(table, catalog).into_iter().filter(is_changed).collect()
+}
+
+/// A condition on its rows: that they are [written here](written_here).
 pub fn written_here_condition(table: &Table, catalog: &Catalog) -> String {
     let name = |owner| literal(catalog.access.placement().owner_name(owner));
     let names: Vec<_> = written_here(table, catalog).into_iter().map(name).collect();

@@ -61,7 +61,7 @@ fn is_affected(
 }
 
 /// Whether it is just `column IS NOT NULL`.
-fn is_not_null(predicate: &str) -> bool {
+pub fn is_not_null(predicate: &str) -> bool {
     words(predicate).is_ok_and(|words| match &words[..] {
         [(_, Word::Name(_)), (_, is), (_, not), (_, null)] => is.is("is") && not.is("not") && null.is("null"),
         _ => false,

@@ -65,7 +65,7 @@ impl Machine<'_> {
                 return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));
             }
         }
-        if table.rules_on_trial.is_empty() { Ok(()) } else { self.try_rules(write) }
+        Ok(())
     }
 
     /// Only an administrator can write rows that are withheld.

@@ -168,8 +168,8 @@ impl<'run> Machine<'run> {
     /// Notes that the row in the slots is being written at `key`, in place of any `old` one.
     #[inline]
     pub fn note_written(&mut self, write: &Write, old: Option<Written>, key: &[u8]) -> Result {
-        if let Some((old_key, old_row)) = old.filter(|_| !write.table.rules_on_trial.is_empty()) {
-            self.try_kept_keys(write, old_key, Some((old_row, key)))?;
+        if !write.table.rules_on_trial.is_empty() {
+            self.try_rules(write, old, key)?;
         }
         let Some(references) = &write.references else { return Ok(()) };
         self.key_changes.expect(write);
@@ -468,7 +468,7 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn has_parent(&mut self, reference: &Reference, child_owner: OwnerId, values: &[Value]) -> Result<bool> {
+    pub(super) fn has_parent(&mut self, reference: &Reference, child_owner: OwnerId, values: &[Value]) -> Result<bool> {
         if values.iter().any(Value::is_null) {
             return Ok(false);
         }
@@ -480,7 +480,7 @@ impl<'run> Machine<'run> {
         Ok(false)
     }
 
-    fn has_child(&mut self, reference: &Reference, owner: OwnerId, values: &[Value]) -> Result<bool> {
+    pub(super) fn has_child(&mut self, reference: &Reference, owner: OwnerId, values: &[Value]) -> Result<bool> {
         Ok(self.run_inner(&reference.find_child(values), &reference.types, &self.parameters(values, owner))? > 0)
     }
 

@@ -1,32 +1,120 @@
 //! Tries a [`crate::catalog::RowRule`] on an owner's rows: on the older ones a step at a time, and on each that is written meanwhile.
 
 use std::cell::Cell;
+use std::collections::HashSet;
+use std::sync::Arc;
 use tidemark_value::Zone;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, OwnerId, Row};
-use tidemark_value::Value;
+use tidemark_value::{SqlError, Value};
 
-use super::{Machine, bare_plan};
-use crate::catalog::{Catalog, Index, RowRule, Table, quoted};
+use super::references::Written;
+use super::{Machine, bare_plan, index_entry};
+use crate::catalog::{Catalog, ForeignKey, Index, RowRule, Table, TriedReference, quoted};
 use crate::compile::{CompiledRule, compile_rule};
 use crate::ddl::domain::proved_conditions;
 use crate::error::{Error, Result};
-use crate::indexing::{self, Progress, Stage};
-use crate::plan::Write;
+use crate::indexing::{self, Progress, STEP_BYTES, Stage};
+use crate::plan::{Reference, Write};
 use crate::validation;
 
+/// A step may read this many bytes for each that it may write.
+const READ_PER_WRITTEN: usize = 8;
+
 impl Machine<'_> {
-    /// Tries the row in the slots. The rules' expressions follow those of the table's checks.
-    pub(super) fn try_rules(&mut self, write: &Write) -> Result {
-        for (expr, trial) in write.checks.iter().skip(write.table.checks.len()).zip(&write.table.rules_on_trial) {
-            let zone = trial.rule.as_ref().map_or(Ok(Zone::UTC), RowRule::zone)?;
-            if !Error::apart(zone.apply(|| self.truth(expr)))?.is_ok_and(|truth| truth != Some(false)) {
-                let owner = Fragment::of(&self.encode_key(write)?).owner;
-                validation::note_breaking_write(&write.table, trial, owner, self.context, self.access)?;
+    /// Tries the row in the slots, which is being written at `key` in place of any `old` one. The rules' expressions follow those of the table's checks.
+    #[cold]
+    pub(super) fn try_rules(&mut self, write: &Write, old: Option<Written>, key: &[u8]) -> Result {
+        let (table, owner) = (&write.table, Fragment::of(key).owner);
+        for (expr, trial) in write.checks.iter().skip(table.checks.len()).zip(&table.rules_on_trial) {
+            let Some(rule) = &trial.rule else { continue };
+            let mut obeys = Error::apart(rule.zone()?.apply(|| self.truth(expr)))?.is_ok_and(|it| it != Some(false));
+            if trial.has_texts() {
+                let row = &self.slots[self.frame + write.row..];
+                obeys &= index_entry(table, trial, owner, row, self.access)?.is_none();
+            }
+            if let Some(tried) = rule.reference.as_deref().filter(|it| it.keeper.is_some()) {
+                let row = self.row(write);
+                let is_kept = |old: Written| old.0 == key && tried.key.columns.iter().all(|&at| old.1[at] == row[at]);
+                if !old.is_some_and(is_kept) {
+                    obeys &= Error::apart(self.has_tried_parent(write, tried, owner))?.unwrap_or(false);
+                }
+            }
+            if !obeys {
+                validation::note_breaking_write(table, trial, key, self.context, self.access)?;
             }
         }
-        Ok(())
+        old.map_or(Ok(()), |(old_key, old_row)| self.try_kept_keys(write, old_key, Some((old_row, key))))
+    }
+
+    fn has_tried_parent(&mut self, write: &Write, tried: &TriedReference, owner: OwnerId) -> Result<bool> {
+        let Some(reference) = self.tried_reference(write.table.clone(), tried)? else { return Ok(true) };
+        let values = reference.child_values(self.row(write))?;
+        Ok(!self.is_orphan(&reference, owner, &values)?)
+    }
+
+    /// None once its parents are no longer kept. No statement can then use the validation, whatever that finds.
+    fn tried_reference(&mut self, child: Arc<Table>, tried: &TriedReference) -> Result<Option<Reference>> {
+        let Some((keeper, id)) = &tried.keeper else { return Ok(None) };
+        let parent = Catalog::new(self.access).indexed_table(keeper)?;
+        let parent = parent.filter(|parent| parent.indexes.iter().any(|index| index.id == *id));
+        Ok(parent.map(|parent| Reference::new(&tried.key, child, parent)).transpose()?)
+    }
+
+    fn is_orphan(&mut self, reference: &Reference, owner: OwnerId, values: &[Value]) -> Result<bool> {
+        let nulls = values.iter().filter(|value| value.is_null()).count();
+        let needs_parent = nulls == 0 || reference.key.rules.matches_fully && nulls < values.len();
+        Ok(needs_parent && !self.has_parent(reference, owner, values)?)
+    }
+
+    /// Many children often have one parent, so the `values` that have been `found` to have one are kept.
+    fn orphans_error(
+        &mut self,
+        reference: &Reference,
+        owner: OwnerId,
+        values: Vec<Value>,
+        found: &mut HashSet<Vec<Value>>,
+    ) -> Result<Option<SqlError>> {
+        if found.contains(&values) {
+            return Ok(None);
+        }
+        Ok(match Error::apart(self.is_orphan(reference, owner, &values))? {
+            Ok(false) => {
+                found.insert(values);
+                None
+            }
+            Ok(true) => Some(reference.missing_parent(&values)),
+            Err(error) => Some(error),
+        })
+    }
+
+    /// Whether a key on trial needs the parent that has the values of `row`. One that is in force already sees to that itself.
+    fn is_needed_parent(
+        &mut self,
+        (parent, owner): (&Arc<Table>, OwnerId),
+        row: &[Value],
+        tried: &TriedReference,
+    ) -> Result<bool> {
+        let (key, (name, id)) = (&tried.key, &tried.child);
+        let Some(child) = Catalog::new(self.access).table(name)?.filter(|it| it.id == *id) else { return Ok(true) };
+        let is_alike = |it: &ForeignKey| {
+            (&it.columns, &it.parent, &it.parent_columns) == (&key.columns, &parent.name, &key.parent_columns)
+                && key.crossings.iter().all(|crossing| it.crossings.contains(crossing))
+        };
+        if child.foreign_keys.iter().any(is_alike) {
+            return Ok(false);
+        }
+        let reference = Reference::new(key, child, parent.clone())?;
+        let values = reference.parent_values(row);
+        for owner in
+            if values.iter().any(Value::is_null) { vec![] } else { reference.child_owners(owner, self.access)? }
+        {
+            if self.has_child(&reference, owner, &values)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// For a row that leaves `old_key`. Unless it is deleted, `updated` has its old values and its new key, and the slots its new values.
@@ -43,8 +131,17 @@ impl Machine<'_> {
             let is_kept = |(old, key): (&[Value], &[u8])| {
                 Fragment::of(key).owner == owner && columns.iter().all(|&at| old.get(at) == self.row(write).get(at))
             };
-            if !columns.is_empty() && !updated.is_some_and(is_kept) {
-                validation::note_lost_key(&write.table, trial, owner, self.context, self.access)?;
+            if columns.is_empty()
+                || updated.is_some_and(is_kept)
+                || !validation::keeps_keys(trial, owner, self.context, self.access)?
+            {
+                continue;
+            }
+            let row = updated.map_or(self.row(write), |(old, _)| old).to_vec();
+            let tried = trial.rule.as_ref().and_then(|rule| rule.reference.as_deref());
+            let is_needed = tried.map_or(Ok(true), |tried| self.is_needed_parent((&write.table, owner), &row, tried));
+            if Error::apart(is_needed)?.unwrap_or(true) {
+                return Err(validation::key_is_kept(&write.table).into());
             }
         }
         Ok(())
@@ -79,29 +176,45 @@ impl Machine<'_> {
         Ok(Error::apart(self.truth(&rule.expr))?.is_ok_and(|truth| truth != Some(false)))
     }
 
-    /// As [`indexing::build`], for the validation of a rule. It ends at the first row that breaks the rule.
+    /// As [`indexing::build`], for the validation of a rule. It ends at the first row that breaks the rule, unless that may be mended.
     pub(super) fn try_older_rows(
         &mut self,
-        (table, trial, owner): (&Table, &Index, OwnerId),
+        (table, trial, owner): (&Arc<Table>, &Index, OwnerId),
         pages: usize,
         progress: &mut Progress,
     ) -> Result {
         let Some(rule) = trial.rule.as_ref().filter(|_| progress.stage == Stage::Building) else { return Ok(()) };
         let (compiled, zone) = (compile_rule(table, rule, self.access)?, rule.zone()?);
-        let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
+        let reference = rule.reference.as_deref().map(|it| self.tried_reference(table.clone(), it)).transpose()?;
+        let (plan, memory, engine) = (bare_plan(compiled.frame_slots), Cell::new(0), self.engine);
         let mut machine = Machine::new(&plan, self.context, self.access, &memory);
+        (machine.engine, machine.founder) = (engine, self.founder);
+        let (mut found, mut bytes) = (HashSet::new(), 0);
         'pages: for _ in 0..pages {
-            if !rule.kept_columns.is_empty() {
+            if !rule.kept_columns.is_empty() || matches!(reference, Some(None)) {
                 progress.stage = Stage::Built;
                 break;
             }
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
-                if !zone.apply(|| machine.obeys(&compiled, table, &key, &stored))? {
-                    progress.stage = Stage::Failed;
+                let mut obeys = zone.apply(|| machine.obeys(&compiled, table, &key, &stored))?;
+                let (row, mut error) = (&machine.slots[compiled.row..], None);
+                if trial.has_texts() {
+                    obeys &= index_entry(table, trial, owner, row, machine.access)?.is_none();
+                } else if let Some(Some(reference)) = &reference {
+                    let values = reference.child_values(row)?;
+                    error = machine.orphans_error(reference, owner, values, &mut found)?;
+                }
+                bytes += stored.value.len() / READ_PER_WRITTEN;
+                if obeys && error.is_none() {
+                    continue;
+                } else if !rule.may_be_mended(owner) {
+                    (progress.stage, progress.error) = (Stage::Failed, error);
                     break 'pages;
                 }
+                bytes += key.len();
+                validation::note_suspected_row(trial, &key, machine.access)?;
             }
-            if progress.stage != Stage::Building {
+            if progress.stage != Stage::Building || bytes >= STEP_BYTES {
                 break;
             }
         }

@@ -19,6 +19,8 @@ pub struct Database {
     pub draws: Option<Draws>,
     /// Unless it is `None`, it is the next statement's [`Caller::guesses`].
     pub guesses: Option<Option<Box<Guesses>>>,
+    /// See [`Context::transaction`].
+    pub transaction: Option<u64>,
     statements: i64,
 }
 
@@ -31,6 +33,7 @@ impl Database {
             settings: vec![],
             draws: None,
             guesses: None,
+            transaction: None,
             statements: 0,
         };
         database.run(setup).unwrap();
@@ -121,7 +124,7 @@ impl Database {
         // Row ids come from the statement's time.
         let mut context = context();
         context.statement_began.0 += self.statements;
-        self.statements += 1;
+        (self.statements, context.transaction) = (self.statements + 1, self.transaction);
         let is_migration = ["DROP", "ALTER"].iter().any(|verb| text.trim_start().starts_with(verb));
         let scope = self.scope.unwrap_or(if is_migration { Scope::All } else { Scope::Held });
         let scope = (scope != Scope::All).then(|| (SCOPE.to_owned(), scope.as_str().to_owned()));

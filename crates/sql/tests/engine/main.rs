@@ -24,6 +24,7 @@ mod random_values;
 mod reads;
 mod scope;
 mod scripts;
+mod stepwise;
 mod summaries;
 mod system;
 mod unique;
