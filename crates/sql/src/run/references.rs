@@ -40,17 +40,25 @@ const NOTES_MAX: usize = 256;
 const MISSES_MAX: usize = 16;
 /// From this many on, a child whose key is deferred takes no note, even if it has no parent yet.
 const DEFERRED_NOTES_MAX: usize = 200_000;
+/// The same, in what the statement holds.
+const DEFERRED_BYTES_MAX: usize = 64 << 20;
+const NOTED_BYTES_MAX: usize = 4 << 20;
 const FOUND_MAX: usize = 1 << 15;
 const FOUND_BYTES_MAX: usize = 64;
+
+/// Keys' values, each after the address of its key and its child's owner.
+type Children = HashSet<(usize, OwnerId, Vec<Value>)>;
 
 /// The notes of the statements under way, the innermost last.
 pub struct KeyChanges<'run> {
     pub notes: Vec<Note>,
     held: Held<'run>,
-    /// Some of the values that have been found to have a parent, each after the address of its key and its child's owner.
-    found: Option<HashSet<(usize, OwnerId, Vec<Value>)>>,
+    /// Some of the values that have been found to have a parent.
+    found: Option<Children>,
     /// Those keys, so that their addresses are not used again, each with how often it has found no parent.
     found_for: Vec<(Arc<Reference>, usize)>,
+    /// Likewise, some that the statement has noted or deferred, and their size.
+    noted: Option<(Children, usize)>,
     /// Once a parent has been written, nothing is taken to be found still.
     has_written_parent: bool,
     /// The keys whose parents a statement may yet write.
@@ -66,6 +74,7 @@ impl<'run> KeyChanges<'run> {
             held: Held::new(memory),
             found: None,
             found_for: Vec::new(),
+            noted: None,
             has_written_parent: false,
             unsteady: Vec::new(),
             queues: 0,
@@ -75,7 +84,7 @@ impl<'run> KeyChanges<'run> {
     /// Drops the notes from number `first` on, whose writes have been undone.
     pub fn forget_from(&mut self, first: usize) {
         self.notes.truncate(first);
-        self.found = None;
+        (self.found, self.noted) = (None, None);
     }
 
     /// For what its triggers keep until the end.
@@ -90,6 +99,17 @@ impl<'run> KeyChanges<'run> {
                 self.unsteady.push(reference.clone());
             }
         }
+    }
+
+    /// Whether the same child's check is waiting already. If that passes, only a later write can break it, and makes its own.
+    fn is_repeat(&mut self, KeyChange { reference, owner, values, .. }: &KeyChange) -> bool {
+        let (noted, bytes) = self.noted.get_or_insert_default();
+        if *bytes > NOTED_BYTES_MAX {
+            (*noted, *bytes) = Default::default();
+        }
+        let is_new = noted.insert((Arc::as_ptr(reference).addr(), *owner, values.clone()));
+        *bytes += if is_new { size_of::<KeyChange>() + values.iter().map(Value::footprint).sum::<usize>() } else { 0 };
+        !is_new
     }
 
     fn is_steady(&self, reference: &Reference) -> bool {
@@ -225,16 +245,27 @@ impl<'run> Machine<'run> {
             }
             self.key_changes.has_written_parent |= matches!(change.kind, Kind::ParentDeleted | Kind::ParentUpdated(_));
             let is_early = self.key_changes.notes.len() >= NOTES_MAX && !self.key_changes.has_written_parent;
-            if is_early && matches!(change.kind, Kind::ChildWritten) {
-                if self.key_changes.notes.len() >= DEFERRED_NOTES_MAX && self.is_deferred(&change.reference) {
+            if is_early
+                && matches!(change.kind, Kind::ChildWritten)
+                && self.key_changes.is_steady(&change.reference)
+                && self.has_parent_already(&change)?
+            {
+                continue;
+            }
+            let values = change.values.iter().map(Value::footprint).sum::<usize>();
+            if self.key_changes.notes.len() >= NOTES_MAX && matches!(change.kind, Kind::ChildWritten) {
+                self.spend(8 + values / 16)?;
+                // A function's statement must fail by itself, and not leave that to its caller's note.
+                if self.call_depth == 0 && self.key_changes.is_repeat(&change) {
+                    continue;
+                }
+                let is_full =
+                    self.key_changes.notes.len() >= DEFERRED_NOTES_MAX || self.memory.get() >= DEFERRED_BYTES_MAX;
+                if is_early && is_full && self.is_deferred(&change.reference) {
                     self.check_child(&change.reference, change.owner, change.values)?;
                     continue;
                 }
-                if self.key_changes.is_steady(&change.reference) && self.has_parent_already(&change)? {
-                    continue;
-                }
             }
-            let values = change.values.iter().map(Value::footprint).sum::<usize>();
             self.key_changes.held.add(size_of::<KeyChange>() + 2 * values)?;
             self.key_changes.notes.push(Note::Key(change));
         }
@@ -284,6 +315,7 @@ impl<'run> Machine<'run> {
     }
 
     fn take_notes(&mut self, first: usize, queue: &mut VecDeque<Note>) -> Result {
+        self.key_changes.noted = None;
         for note in in_safe_order(self.key_changes.notes.drain(first..).collect())? {
             if let Note::Trigger(call) = &note
                 && call.is_for_statement()
