@@ -38,7 +38,7 @@ The call carries how many rows were computed, and a hash of them and of any erro
 ## What is left out
 
 This was first built in [the shelved work](shelved-work.md), where it also streamed plain queries and `COPY TO` past 16 MiB. That needs a second way to finish a statement, beside the one that every booking takes,
-and a whole export was no quicker for it (3.1 s against 3.2). So only cursors and portals in a block are streamed now. Their first fetch always comes from the first run, so the session answers it as ever.
+and a whole export was no quicker for it (3.1 s against 3.2). So only cursors and portals in a block were streamed at first, and [`COPY TO` followed](work-that-grows-with-the-data.md#reading). Their first fetch always comes from the first run, so the session answers it as ever.
 
 Sessions with counters or temporary tables, and forwarded blocks, compute whole answers, since a second run would lack their state. So does a query after its transaction's own writes.
 The simulator's host has no threads and its clients declare no cursors, so streams are tested only on real nodes (`tests/sessions/streams.rs`).

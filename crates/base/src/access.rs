@@ -329,9 +329,9 @@ pub trait Access: ClusterView {
     }
 
     /// Keeps this run's position, for another run that is to give the rest of an answer. It gives nothing unless that run would see
-    /// what this one does, and all that the site holds of `fragments` is complete there.
-    fn fix_position(&mut self, _fragments: &[Fragment]) -> Option<FixedPosition> {
-        None
+    /// what this one does, and all that the site holds of `fragments` is complete there. If they `are_read`, this is a read of all of them, which makes them so.
+    fn fix_position(&mut self, _fragments: &[Fragment], _are_read: bool) -> Result<Option<FixedPosition>, Stop> {
+        Ok(None)
     }
 
     /// The run is about to wait for its client, so it must keep nobody waiting for memory.

@@ -517,8 +517,12 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.spill())
     }
 
-    fn fix_position(&mut self, fragments: &[Fragment]) -> Option<tidemark_base::FixedPosition> {
-        in_storage(|| self.inner.fix_position(fragments))
+    fn fix_position(
+        &mut self,
+        fragments: &[Fragment],
+        are_read: bool,
+    ) -> Result<Option<tidemark_base::FixedPosition>, Stop> {
+        in_storage(|| self.inner.fix_position(fragments, are_read))
     }
 
     fn pause(&mut self) {

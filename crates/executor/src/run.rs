@@ -281,7 +281,7 @@ impl Run<'_> {
         Caller {
             portion: match call.rows_seen {
                 Some(count) => Portion::Seen(count),
-                None if call.may_be_cut && call.seen.is_none() && self.is_on_snapshot => Portion::Start,
+                None if call.may_be_cut && call.seen.is_none() => Portion::Start,
                 None => Portion::Whole,
             },
             grantee,

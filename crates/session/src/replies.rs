@@ -46,6 +46,8 @@ pub struct Replies {
     kept: Arc<Mutex<Reservation>>,
     /// The [`Unfetched::last_changed`] of this transaction's answers, by [`Answer::watched_as`].
     watched: BTreeMap<u64, Arc<Mutex<u64>>>,
+    /// A `COPY TO` with a stream, of which nothing is written yet. Its gap was at the end of the output.
+    pub streamed_copy: Option<Box<(CopyOptions, Unfetched)>>,
 }
 
 enum Gap {
@@ -226,7 +228,7 @@ impl Style {
 impl Replies {
     pub fn new(memory: Arc<MemoryPool>) -> Self {
         let kept = Arc::new(Mutex::new(memory.reserve()));
-        Self { output: Vec::new(), gaps: Vec::new(), kept, watched: BTreeMap::new(), memory }
+        Self { output: Vec::new(), gaps: Vec::new(), kept, watched: BTreeMap::new(), memory, streamed_copy: None }
     }
 
     pub fn end_transaction(&mut self) {
@@ -286,6 +288,10 @@ impl Replies {
     #[inline]
     pub fn last_style(&self) -> Option<&Style> {
         if let (_, Gap::Answer(gap)) = self.gaps.last()? { Some(&gap.style) } else { None }
+    }
+
+    pub fn ends_with_gap(&self) -> bool {
+        self.gaps.last().is_some_and(|(offset, _)| *offset == self.output.len())
     }
 
     pub fn has_gaps(&self) -> bool {
@@ -539,7 +545,7 @@ impl Replies {
                 *last = (*last).max(*row);
             }
         }
-        if gap.text_style.has_iso_intervals && !matches!(gap.style, Style::Fetch(_)) {
+        if gap.text_style.has_iso_intervals && !matches!(gap.style, Style::Fetch(_)) && answer.remainder.is_none() {
             show_rows_in_iso_8601(&mut answer.rows, |column| gap.style.is_text(column));
         }
         let text_style = gap.text_style;
@@ -558,6 +564,13 @@ impl Replies {
             Style::Silent => return,
             Style::Simple { .. } | Style::CopyIn => Formats::Text,
             Style::Portal(formats) | Style::DescribedPortal(formats, _) => formats,
+            Style::CopyOut(options) if let Some(remainder) = answer.remainder => {
+                let (kept, stream) =
+                    (self.keep(Some(columns.to_vec()), None, answer.rows, None), Stream::new(remainder));
+                self.streamed_copy =
+                    Some(Box::new((*options, Unfetched { text_style, stream: Some(Box::new(stream)), ..kept })));
+                return;
+            }
             Style::CopyOut(options) => {
                 let mut writer = CopyWriter::begin(&mut self.output, &options, columns);
                 self.write_rows(&answer.rows, |out, row| text_style.zone.apply(|| writer.row(out, row)), host).await;

@@ -1,7 +1,8 @@
 //! The rows of an answer that are computed only as the client takes them. See [`tidemark_sql::Portion`].
 //!
 //! They come from one run, at a position that cannot move. Between two blocks it waits in a coroutine, where it has no share of the
-//! background threads and little memory. If it cannot, an ordinary run computes the whole answer at that position instead.
+//! background threads and little memory. If it cannot, an ordinary run computes one block if it need not pass the earlier rows for that, and otherwise the
+//! whole answer at that position. The default limit on time applies to each block, so an answer of any size can be had.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -9,10 +10,10 @@ use std::sync::Arc;
 use tidemark_base::{Moment, Position, Workload, allocated, encoding};
 use tidemark_core::{Budget, Refusal, Snapshot, Step};
 use tidemark_executor::{Answer, Digest, Remainder, errors::is_accidental, partial_digest};
-use tidemark_sql::{Column, Spool, Tally};
+use tidemark_sql::{Column, Spool, Tally, Tap};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
-use crate::job::{Attempt, Job, Progress, TimeLimit};
+use crate::job::{Attempt, Job, Progress, TimeLimit, done};
 use crate::runner::Runner;
 use crate::{Coroutine, Host};
 
@@ -45,6 +46,8 @@ struct WaitingRun(Coroutine<Item>);
 /// What the coroutine gives.
 enum Item {
     Working,
+    /// It has passed more of the earlier rows.
+    Passing,
     Block(Vec<u8>, Box<Tally>),
     End(Option<SqlError>),
     /// It would have to wait for a copy or for memory, or to hold too much while it waits for the client.
@@ -57,6 +60,9 @@ pub struct Rows {
     /// Whether they begin with the answer's first. Otherwise they follow those that came last.
     pub are_all: bool,
 }
+
+/// Computes the next block, from a bookmark.
+struct OneBlock(Box<Remainder>);
 
 /// Computes the whole answer.
 struct Whole(Box<Remainder>);
@@ -89,11 +95,17 @@ impl Stream {
     pub fn follow(&mut self, at: Position) {
         if std::mem::replace(&mut self.remainder.position.at, at) != at {
             self.run = None;
+            self.remainder.tally.forget_bookmark();
         }
     }
 
     /// The next rows, or all of them. There are none only at the end.
-    pub async fn more<H: Host>(&mut self, wants_all: bool, runner: &mut Runner<H>, limit: TimeLimit) -> Result<Rows> {
+    pub async fn more<H: Host>(
+        &mut self,
+        wants_all: bool,
+        runner: &mut Runner<H>,
+        mut limit: TimeLimit,
+    ) -> Result<Rows> {
         if let State::Failed { .. } | State::FailedUnchecked = self.state {
             let message = "this cursor or portal has failed, and cannot be run";
             return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
@@ -105,22 +117,21 @@ impl Stream {
             let resume = move |_, _, budget: Budget| run.resume(budget);
             let (run, item, rows) = runner.run_in_background(Workload::Read, limit, resume).await?;
             match item {
-                Some(Item::Block(_, tally)) => {
-                    (self.run, self.state, self.count) = (Some(run), State::Open, tally.rows as usize);
-                    self.remainder.tally = *tally;
-                }
-                Some(Item::End(None)) => self.state = State::Ended,
-                Some(Item::End(Some(error))) => {
-                    if is_about_rows(&error) {
-                        self.remainder.tally.end_with(&error);
-                        self.state = State::Failed { is_tallied: true };
-                    }
-                    return Err(error);
+                Some(Item::Passing) => {
+                    limit.restart_defaults(runner.host.now());
+                    waiting = Some(run);
                 }
                 Some(Item::GivesUp | Item::Working) => break,
-                None => continue,
+                Some(item) => {
+                    self.run = matches!(item, Item::Block(..)).then_some(run);
+                    return self.take(item, rows);
+                }
+                None => {}
             }
-            return Ok(Rows { rows, spool: None, are_all: false });
+        }
+        if !wants_all && self.remainder.tally.has_bookmark() {
+            let (item, rows) = runner.run_job(OneBlock(self.remainder.clone()), limit).await?.1?;
+            return self.take(item, rows);
         }
         let (_, ran) = runner.run_job(Whole(self.remainder.clone()), limit).await?;
         let answer = ran?.inspect_err(|error| {
@@ -134,6 +145,25 @@ impl Stream {
         Ok(Rows { rows, spool, are_all: true })
     }
 
+    /// For a block and its `rows`, or the end.
+    fn take(&mut self, item: Item, rows: Vec<Vec<Value>>) -> Result<Rows> {
+        match item {
+            Item::Block(_, tally) => {
+                (self.state, self.count, self.remainder.tally) = (State::Open, tally.rows as usize, *tally)
+            }
+            Item::End(None) => self.state = State::Ended,
+            Item::End(Some(error)) => {
+                if is_about_rows(&error) {
+                    self.remainder.tally.end_with(&error);
+                    self.state = State::Failed { is_tallied: true };
+                }
+                return Err(error);
+            }
+            Item::Working | Item::Passing | Item::GivesUp => unreachable!("those bring no news of the rows"),
+        }
+        Ok(Rows { rows, spool: None, are_all: false })
+    }
+
     fn start<H: Host>(&self, runner: &mut Runner<H>) -> Option<WaitingRun> {
         let (view, now, sender) = (runner.host.view()?, runner.host.now(), runner.sender);
         let (remainder, shared) = (self.remainder.clone(), runner.shared.clone());
@@ -142,12 +172,13 @@ impl Stream {
             let interrupted =
                 || looks.replace(looks.get().wrapping_add(1)).is_multiple_of(LOOKS_A_QUESTION) && !give(Item::Working);
             let budget = Budget { units: u64::MAX, interrupted: &interrupted, sender };
-            let tap = |bytes: &[u8], tally: &Tally| {
-                allocated::apart(|| give(Item::Block(bytes.to_vec(), Box::new(tally.clone()))))
+            let take = |bytes: &[u8], tally: &Tally| {
+                allocated::apart(|| give(if bytes.is_empty() { Item::Passing } else { Item::block(bytes, tally) }))
             };
+            let tap = Some(Tap { take: &take, waits: true });
             let run = shared.executor.runs(remainder.rights, shared.limits.answer_bytes_max);
             let mut snapshot = snapshot_for(&remainder, now);
-            give(match snapshot.run(&view, now, budget, &mut |access| remainder.run(run, Some(&tap), access)) {
+            give(match snapshot.run(&view, now, budget, &mut |access| remainder.run(run, tap, access)) {
                 Step::Done(ran) => Item::End(ran.err()),
                 Step::Replay | Step::Wait(..) | Step::Refused(_) => Item::GivesUp,
             });
@@ -156,37 +187,72 @@ impl Stream {
     }
 }
 
+impl Item {
+    fn block(bytes: &[u8], tally: &Tally) -> Self {
+        Self::Block(bytes.to_vec(), Box::new(tally.clone()))
+    }
+
+    fn rows(&self) -> Vec<Vec<Value>> {
+        if let Self::Block(bytes, _) = self { decode(bytes) } else { Vec::new() }
+    }
+}
+
 impl WaitingRun {
     /// Lets it go on to its next block or its end, and decodes the rows.
     fn resume(mut self, budget: Budget) -> (Self, Option<Item>, Vec<Vec<Value>>) {
         let item = std::iter::from_fn(&mut self.0).find(|it| !matches!(it, Item::Working) || (budget.interrupted)());
-        let rows = if let Some(Item::Block(bytes, _)) = &item { decode(bytes) } else { Vec::new() };
+        let rows = item.as_ref().map(Item::rows).unwrap_or_default();
         (self, item, rows)
     }
 }
 
+impl Job for OneBlock {
+    type Output = Result<(Item, Vec<Vec<Value>>)>;
+
+    fn attempt(&mut self, attempt: &Attempt) -> Progress<Self::Output> {
+        let block = Cell::new(None);
+        let take = |bytes: &[u8], tally: &Tally| {
+            block.set(Some(allocated::apart(|| Item::block(bytes, tally))));
+            false
+        };
+        let ran = run_remainder(&self.0, Some(Tap { take: &take, waits: false }), attempt);
+        let item = match block.take() {
+            Some(block) => Ok(block),
+            None => done!(ran).map(|ran| Item::End(ran.err())),
+        };
+        Progress::Done(item.map(|item| {
+            let rows = item.rows();
+            (item, rows)
+        }))
+    }
+}
+
 impl Job for Whole {
-    /// The inner error is the query's own.
     type Output = Result<Result<(Answer, Digest)>>;
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Self::Output> {
-        if attempt.pool.is_none() {
-            return Progress::MoveTo(Workload::Read);
+        let with_digest = |answer: Answer| {
+            let digest = answer.digest();
+            (answer, digest)
+        };
+        Progress::Done(done!(run_remainder(&self.0, None, attempt)).map(|ran| ran.map(with_digest)))
+    }
+}
+
+/// The inner error is the query's own.
+fn run_remainder(remainder: &Remainder, tap: Option<Tap>, attempt: &Attempt) -> Progress<Result<Result<Answer>>> {
+    if attempt.pool.is_none() {
+        return Progress::MoveTo(Workload::Read);
+    }
+    let (Attempt { view, now, budget, .. }, run) = (attempt, attempt.run(remainder.rights));
+    match snapshot_for(remainder, *now).run(view, *now, *budget, &mut |access| remainder.run(run, tap, access)) {
+        Step::Done(ran) => Progress::Done(Ok(ran)),
+        Step::Wait(refusal, awaited) => Progress::Wait(refusal, awaited),
+        Step::Replay | Step::Refused(Refusal::Expired(_)) => {
+            let message = "this node no longer has the rows as they were when this query began";
+            Progress::Done(Err(SqlError::new(sqlstate::COPY_TOO_STALE, message).with_hint("Run it again.")))
         }
-        let (Attempt { view, now, budget, .. }, run) = (attempt, attempt.run(self.0.rights));
-        let mut snapshot = snapshot_for(&self.0, *now);
-        match snapshot.run(view, *now, *budget, &mut |access| self.0.run(run, None, access)) {
-            Step::Done(ran) => Progress::Done(Ok(ran.map(|answer| {
-                let digest = answer.digest();
-                (answer, digest)
-            }))),
-            Step::Wait(refusal, awaited) => Progress::Wait(refusal, awaited),
-            Step::Replay | Step::Refused(Refusal::Expired(_)) => {
-                let message = "this node no longer has the rows as they were when this query began";
-                Progress::Done(Err(SqlError::new(sqlstate::COPY_TOO_STALE, message).with_hint("Run it again.")))
-            }
-            Step::Refused(refusal) => Progress::Refused(refusal),
-        }
+        Step::Refused(refusal) => Progress::Refused(refusal),
     }
 }
 

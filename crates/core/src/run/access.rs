@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fate, Fragment, Keeper, Keys,
-    LaneTerms, Mode, OwnerId, PackedPage, Packing, Page, Placement, Position, Provenance, RequestRecord, Row,
-    SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, Trace,
+    Access, CatalogKeys, CatalogMark, Changes, ClusterView, CopyState, Direction, Fate, FixedPosition, Fragment,
+    Keeper, Keys, LaneTerms, Mode, OwnerId, PackedPage, Packing, Page, Placement, Position, Provenance, RequestRecord,
+    Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, Trace,
 };
 
 use super::handovers::Taker;
@@ -442,18 +442,27 @@ impl Access for Run<'_> {
         self.rows.store.spill(crate::context::user_of(self.budget.sender))
     }
 
-    fn fix_position(&mut self, fragments: &[Fragment]) -> Option<tidemark_base::FixedPosition> {
-        let is_complete = |&it: &Fragment| self.view.context.holding(it).is_none() || self.has_whole_copy(it);
+    fn fix_position(&mut self, fragments: &[Fragment], are_read: bool) -> Result<Option<FixedPosition>, Stop> {
         let sees_only_the_log = self.discipline == Discipline::Snapshot
             && self.usage != super::Usage::Writes
             && self.writes.is_empty()
             && self.rows.overlay.is_none();
         let is_usual = !self.may_use_unaccepted && self.rehearses_for.is_none();
-        if !(sees_only_the_log && is_usual && fragments.iter().all(is_complete)) {
-            return None;
+        if !(sees_only_the_log && is_usual) {
+            return Ok(None);
         }
-        let pin = std::sync::Arc::new(self.view.readers.pin(self.at)?);
-        Some(tidemark_base::FixedPosition { at: self.at, plan: self.view.plan().clone(), pin })
+        let view = self.view;
+        for (fragment, holding) in fragments.iter().filter_map(|&it| Some((it, view.context.holding(it)?))) {
+            let span = fragment.span();
+            if are_read {
+                self.note_read_by_marks(holding, Read { keys: Keys::Span(&span.start, &span.end), summary: None })?;
+            }
+            if !self.has_whole_copy(fragment) {
+                return Ok(None);
+            }
+        }
+        let fixed = |pin| FixedPosition { at: self.at, plan: view.plan().clone(), pin: std::sync::Arc::new(pin) };
+        Ok(view.readers.pin(self.at).map(fixed))
     }
 
     fn pause(&mut self) {

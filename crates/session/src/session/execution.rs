@@ -48,7 +48,7 @@ impl<H: Host> Session<H> {
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
         // A stream plans its query again, without the session's temporary tables.
-        if self.may_stream(ending) && self.runner.locks.room().is_none() {
+        if self.may_stream(&transaction, ending) && self.runner.locks.room().is_none() {
             transaction.allow_stream();
         }
         let is_replayed = ending == Ending::Commit && transaction.has_written();
@@ -160,7 +160,11 @@ impl<H: Host> Session<H> {
         self.note_ran(results.as_ref(), error.as_ref(), ending, now.since(limit.began));
         self.reply(results, error.as_mut(), ending).await;
         self.release_undone_locks();
-        error.map_or(Ok(()), Err)
+        match (error, self.replies.streamed_copy.take()) {
+            (Some(error), _) => Err(error),
+            (None, Some(copy)) => Box::pin(self.copy_from_stream(*copy, limit)).await,
+            (None, None) => Ok(()),
+        }
     }
 
     fn keep_open(&mut self, mut transaction: Box<Transaction>, results: &Results, now: Moment) {

@@ -1,15 +1,18 @@
 //! Sends the rows of an answer that has a [stream](crate::stream). Unlike any other sending this can fail, so there must be no gaps.
 
-use tidemark_sql::{Column, Motion, Tag};
+use std::sync::Arc;
+
+use tidemark_sql::{Column, CopyFormat, CopyOptions, Motion, Tag};
 use tidemark_value::{Result, Value};
 
 use super::Session;
 use crate::cursors::Declared;
 use crate::job::TimeLimit;
+use crate::protocol::CopyWriter;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::{Cursor, Fetch, Style, Unfetched};
 use crate::settings::TextStyle;
-use crate::transaction::Ending;
+use crate::transaction::{Ending, Transaction};
 use crate::{Host, errors};
 
 /// How rows are written. See [`crate::replies::Replies::write_kept`].
@@ -23,12 +26,34 @@ struct Writer<'a, Write> {
 impl<H: Host> Session<H> {
     /// Whether the last of the calls that are about to run may leave rows for later.
     #[inline]
-    pub(super) fn may_stream(&self, ending: Ending) -> bool {
+    pub(super) fn may_stream(&self, transaction: &Transaction, ending: Ending) -> bool {
         match self.replies.last_style() {
             Some(Style::Keep(answer)) => ending == Ending::StayOpen && !self.cursors.is_held(answer),
             Some(Style::Fetch(_)) => ending == Ending::StayOpen,
+            // Its rows can fail after its commit, so that must be of nothing else.
+            Some(Style::CopyOut(_)) => {
+                let is_alone = !transaction.has_answered() && transaction.unanswered().len() == 1;
+                self.replies.ends_with_gap() && (ending == Ending::StayOpen || ending == Ending::Commit && is_alone)
+            }
             _ => false,
         }
+    }
+
+    /// Sends all of a `COPY TO` that has a stream.
+    pub(super) async fn copy_from_stream(
+        &mut self,
+        (options, answer): (CopyOptions, Unfetched),
+        limit: TimeLimit,
+    ) -> Result<()> {
+        let answer = Arc::new(Some(answer).into());
+        let formats = if options.format == CopyFormat::Binary { &Formats::Binary } else { &Formats::Text };
+        let columns = columns_of(&answer);
+        let mut writer = CopyWriter::begin(&mut self.replies.output, &options, &columns);
+        let write = Some(|out: &mut Vec<u8>, row: &[Value]| writer.row(out, row));
+        let count = self.take_rows(&answer, usize::MAX, Writer { formats, style: None, write }, limit).await?;
+        writer.end(&mut self.replies.output);
+        reply::command_complete(&mut self.replies.output, Tag::Copy(count as u64));
+        Ok(())
     }
 
     /// Answers a later Execute of a portal, whether or not that has a stream.

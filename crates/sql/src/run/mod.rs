@@ -21,6 +21,7 @@
 mod activity;
 mod agreement;
 mod attempt;
+mod bookmark;
 mod busy_columns;
 pub mod by_key;
 mod claims;
@@ -185,6 +186,7 @@ struct Machine<'run> {
     spool: Option<Box<Spool>>,
     portion: Portion<'run>,
     cut: Option<Box<Cut>>,
+    place: Option<Box<bookmark::Place>>,
     large_values: LargeValues,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
@@ -458,6 +460,7 @@ impl<'run> Machine<'run> {
             may_spool: false,
             spool: None,
             portion: Portion::Whole,
+            place: None,
             cut: None,
             access,
             context,

@@ -1,8 +1,8 @@
-//! Cursors and portals that are computed in portions, so that they start at once and have no limit of size (`journal/streaming.md`).
+//! Cursors, portals and `COPY TO` that are computed in portions, so that they start at once and have no limit of size (`journal/streaming.md`).
 //!
 //! The first run of a query stops after its first rows, and fixes its position. If the client wants more, a second run at that position
 //! passes those rows and hands the others out in blocks. A [`Tally`] stands for all that has been handed out: the second run checks
-//! that it has passed the same rows, and a replay stops where the client did.
+//! that it has passed the same rows, and a replay stops where the client did. A plain scan passes nothing, but goes on at a [`Bookmark`].
 //!
 //! No portion tells the query how many rows are wanted, or adds to its clock. So all compute the same rows in the same order.
 
@@ -13,6 +13,7 @@ use ring::digest::{Context, SHA256};
 use tidemark_base::{FixedPosition, Fragment, Stop, encoding};
 use tidemark_value::{SqlError, Value};
 
+use super::bookmark::{Bookmark, Place};
 use super::{ALL, Buffer, Held, Machine, ROW_UNITS, pay};
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::{Data, Expr};
@@ -22,6 +23,9 @@ use crate::spool::ANSWER_BYTES_MAX;
 const START_ROWS: usize = 256;
 /// A start that has taken no more units of work than this is always worth making twice. It is about 5 ms.
 const CHEAP_WORK: u64 = 50_000;
+/// A start that has not stopped by then tries once more, when it has this many bytes of rows or has worked for about half a second.
+const LATE_BYTES: usize = ANSWER_BYTES_MAX / 2;
+const LATE_WORK: u64 = 25_000_000;
 /// A run that holds more than this may not wait for its client.
 const WAITING_BYTES_MAX: usize = 4 << 20;
 /// Blocks grow from the first size to the second. One also ends after some 20 ms of work, so that rare rows do not wait for each other.
@@ -41,14 +45,22 @@ pub enum Portion<'run> {
     After(&'run Tally, Option<Tap<'run>>),
 }
 
-/// Takes a block of encoded rows, and the tally through its last. Returns once more are wanted, or else false.
-pub type Tap<'run> = &'run dyn Fn(&[u8], &Tally) -> bool;
+#[derive(Clone, Copy)]
+pub struct Tap<'run> {
+    /// Takes a block of encoded rows, and the tally through its last. Returns once more are wanted, or else false. An empty block
+    /// says that the run is still passing earlier rows.
+    pub take: &'run dyn Fn(&[u8], &Tally) -> bool,
+    /// Whether that may be long. Otherwise it wants no more after the first.
+    pub waits: bool,
+}
 
 /// Stands for the first rows of an answer.
 #[derive(Clone)]
 pub struct Tally {
     pub rows: u64,
     hash: Context,
+    /// At or before the last of them. It holds only at the position of the run that has made it.
+    bookmark: Option<Bookmark>,
 }
 
 /// Where a run has stopped.
@@ -71,6 +83,15 @@ impl Tally {
         self.hash.clone().finish().as_ref().to_vec()
     }
 
+    /// Whether a run can go on from it without passing the rows.
+    pub fn has_bookmark(&self) -> bool {
+        self.bookmark.is_some()
+    }
+
+    pub fn forget_bookmark(&mut self) {
+        self.bookmark = None;
+    }
+
     /// No row's encoding begins with a string, as this does.
     pub fn end_with(&mut self, error: &SqlError) {
         self.hash.update(&encoding::encode(&format!("{} {}", error.code, error.message)));
@@ -79,7 +100,7 @@ impl Tally {
 
 impl Default for Tally {
     fn default() -> Self {
-        Self { rows: 0, hash: Context::new(&SHA256) }
+        Self { rows: 0, hash: Context::new(&SHA256), bookmark: None }
     }
 }
 
@@ -105,16 +126,19 @@ impl Block {
         pay(machine.access, 4 * self.bytes.len())?;
         self.tally.hash.update(&self.bytes);
         if let Some(tap) = tap.filter(|_| !self.bytes.is_empty()) {
-            if machine.held_bytes() + self.bytes.len() > WAITING_BYTES_MAX + 2 * BLOCK_BYTES[1] {
-                return Err(Stop::OutOfMemory.into());
-            }
-            machine.access.pause();
-            if !tap(&self.bytes, &self.tally) {
-                return Err(Stop::OutOfTime.into());
-            }
+            self.hand_out(&self.bytes, tap, machine)?;
         }
         self.bytes.clear();
         Ok(())
+    }
+
+    fn hand_out(&self, bytes: &[u8], tap: Tap, machine: &mut Machine) -> Result {
+        if tap.waits && machine.held_bytes() + bytes.len() > WAITING_BYTES_MAX + 2 * BLOCK_BYTES[1] {
+            return Err(Stop::OutOfMemory.into());
+        }
+        machine.access.pause();
+        let tally = Tally { bookmark: machine.bookmark(), ..self.tally.clone() };
+        if (tap.take)(bytes, &tally) { Ok(()) } else { Err(Stop::OutOfTime.into()) }
     }
 }
 
@@ -146,29 +170,33 @@ impl Machine<'_> {
     #[inline(never)]
     fn start(&mut self, data: &Data, answer: &mut Buffer) -> Result<u64> {
         let rows_max = self.rows_left.map_or(usize::MAX, |first_fetch| START_ROWS.max(first_fetch as usize));
-        let clock = self.context.clock_reached;
-        let (mut first_work, mut is_decided, mut position) = (None, false, None);
+        let (rows_min, clock) = (self.rows_left.unwrap_or(0).max(1) as usize, self.context.clock_reached);
+        let (mut first_work, mut has_tried, mut position) = (None, [false; 2], None);
+        self.place = Place::of(data, None);
         self.offer_rows(data, &mut |machine, row| {
-            let first_work = *first_work.get_or_insert(machine.work());
-            if !is_decided && answer.rows.len() >= rows_max {
-                is_decided = true;
-                // A query that sorts or groups has done most of its work before its first row.
-                if first_work <= CHEAP_WORK.max(machine.work() / 2)
+            let (first_work, count) = (*first_work.get_or_insert(machine.work()), answer.rows.len());
+            let is_late = count >= rows_min && (answer.bytes() >= LATE_BYTES || machine.work() >= LATE_WORK);
+            if (is_late || count >= rows_max) && !std::mem::replace(&mut has_tried[usize::from(is_late)], true) {
+                // A query that sorts or groups has done most of its work before its first row. A plain scan may only have found none.
+                let is_worth_it =
+                    first_work <= CHEAP_WORK.max(machine.work() / 2) || is_late && machine.place.is_some();
+                if is_worth_it
                     && machine.held_bytes() <= answer.bytes() + WAITING_BYTES_MAX
                     && machine.context.clock_reached == clock
-                    && let fixed @ Some(_) = machine.fix_position()
+                    && let fixed @ Some(_) = machine.fix_position(is_late)?
                 {
                     position = fixed;
                     return Ok(false);
                 }
             }
+            machine.place.iter_mut().for_each(|place| place.note_row(count as u64));
             machine.keep_row(answer, row).map(|()| true)
         })?;
         if position.is_some() {
             let mut block = Block::default();
             answer.rows.iter().try_for_each(|row| block.pass(row, self))?;
             block.end(None, self)?;
-            self.cut = Some(Box::new(Cut { tally: block.tally, position }));
+            self.cut = Some(Box::new(Cut { tally: Tally { bookmark: self.bookmark(), ..block.tally }, position }));
         }
         Ok(self.spool.as_ref().map_or(answer.rows.len(), |spool| spool.count()) as u64)
     }
@@ -186,11 +214,28 @@ impl Machine<'_> {
 
     #[cold]
     fn go_on(&mut self, data: &Data, seen: &Tally, tap: Option<Tap>, answer: &mut Buffer) -> Result<u64> {
-        let (mut block, mut count, mut block_bytes, mut block_began) = (Block::default(), 0, BLOCK_BYTES[0], 0);
+        let sought = seen.bookmark.clone().filter(|_| tap.is_some());
+        let (mut block, mut count, mut block_began) = (Block::default(), 0, 0);
+        let mut block_bytes = BLOCK_BYTES[usize::from(tap.is_some_and(|it| !it.waits))];
+        self.place = Place::of(data, sought.clone());
+        if let Some(sought) = &sought {
+            // The plan is another now.
+            self.place.as_ref().ok_or_else(has_changed)?;
+            (block.tally, count) = (seen.clone(), sought.rows);
+        }
         let ran = self.offer_rows(data, &mut |machine, row| {
+            match &mut machine.place {
+                Some(place) if place.is_seeking() => return Ok(true),
+                Some(place) => place.note_row(count),
+                None => {}
+            }
             count += 1;
-            if count <= seen.rows {
+            if count <= seen.rows && sought.is_none() {
                 block.pass(row, machine)?;
+                if let Some(tap) = tap.filter(|_| machine.work() >= block_began + BLOCK_WORK) {
+                    block.hand_out(&[], tap, machine)?;
+                    block_began = machine.work();
+                }
             }
             if count == seen.rows {
                 block.end(None, machine)?;
@@ -231,8 +276,20 @@ impl Machine<'_> {
         ROW_UNITS * self.rows_read + self.spent
     }
 
+    fn bookmark(&self) -> Option<Bookmark> {
+        self.place.as_ref()?.latest.clone()
+    }
+
+    /// If it `is_late`, and sure to read them, it first moves back to where the copies are complete, as it would on coming to them.
     #[cold]
-    fn fix_position(&mut self) -> Option<FixedPosition> {
+    fn fix_position(&mut self, is_late: bool) -> Result<Option<FixedPosition>> {
+        let has_one_scan = self.plan.streamed_tables.iter().filter(|(table, _)| !table.is_index()).count() == 1;
+        if let Some(place) = self.place.as_ref().filter(|_| is_late && has_one_scan) {
+            let of = |&(table, _): &(_, _)| place.owners.iter().map(move |&owner| Fragment { table, owner });
+            return Ok(self
+                .access
+                .fix_position(&Vec::from_iter(self.plan.streamed_tables.iter().flat_map(of)), true)?);
+        }
         let (placement, parameters) = (self.access.placement(), &self.slots[..self.plan.description.parameters.len()]);
         let mut fragments = Vec::new();
         for (table, owner) in &self.plan.streamed_tables {
@@ -243,7 +300,7 @@ impl Machine<'_> {
             let owners = placement.owners().filter(|&it| named.is_none_or(|name| self.owner_named(name) == Some(it)));
             fragments.extend(owners.map(|owner| Fragment { table: *table, owner }));
         }
-        self.access.fix_position(&fragments)
+        Ok(self.access.fix_position(&fragments, false)?)
     }
 }
 

@@ -144,6 +144,9 @@ impl<'run> Machine<'run> {
         if reading.direction == Direction::Backward {
             pieces.reverse();
         }
+        if self.place.is_some() {
+            self.note_pieces(reading.scan, &pieces);
+        }
         if let Some(index) = reading.scan.index() {
             return self.read_index(reading, index, &pieces, wanted, visit);
         }
@@ -208,7 +211,11 @@ impl<'run> Machine<'run> {
         let mut may_be_dense = scan.index.is_some() && !scan.is_covered && !reading.writing;
         let mut origin = self.origin(scan, &span.start);
         let mut rest = Some(span).filter(|span| !span.is_empty());
-        while let Some(span) = rest.filter(|_| visited < wanted) {
+        while let Some(mut span) = rest.filter(|_| visited < wanted) {
+            if self.place.is_some() {
+                let Some(page) = self.turn_page(scan, span, reading.direction) else { break };
+                span = page;
+            }
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
             let is_long = read >= SHORT_ROWS;

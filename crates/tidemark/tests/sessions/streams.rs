@@ -117,6 +117,90 @@ fn cursors_beyond_those_that_can_wait_give_the_same_rows() {
     }
 }
 
+/// With every place for a waiting run taken, each block is computed by a run of its own.
+#[test]
+fn a_plain_scan_goes_on_at_its_bookmark() {
+    let (cluster, mut wire, mut other) = start_with_rows();
+    other.check("CREATE INDEX ON many (n); UPDATE many SET n = -id / 2", "CREATE INDEX; UPDATE 30000; idle");
+    eventually(
+        || other.value("SELECT state FROM tidemark.indexes WHERE table_name = 'many'"),
+        |state| state == "ready",
+    );
+    let mut crowd = Wire::connect(&cluster.dsn("A"));
+    for query in [
+        "SELECT id FROM many ORDER BY id",
+        "SELECT id FROM many ORDER BY id DESC",
+        "SELECT id, n FROM many WHERE n < -100 ORDER BY n, id",
+        "SELECT id FROM many WHERE id % 7 = 0 AND (id < 9000 OR id = 9002 OR id > 20000) ORDER BY id",
+        "SELECT id, (SELECT count(*) FROM many AS m WHERE m.id BETWEEN many.id AND many.id + 2) FROM many ORDER BY id",
+        "SELECT id FROM many ORDER BY id LIMIT 25000 OFFSET 10",
+    ] {
+        crowd.query("ROLLBACK; BEGIN").skim();
+        for number in 0..32 {
+            assert_eq!(crowd.query(&format!("DECLARE c{number} CURSOR FOR {ALL}")).skim(), "");
+            crowd.check(&format!("MOVE 1000 c{number}"), "MOVE 1000; open");
+        }
+        let whole = other.query(query).replies();
+        declare(&mut wire, query);
+        assert!(
+            wire.query("FETCH ALL c").replies() == whole.replace("SELECT", "FETCH").replace("idle", "open"),
+            "{query}"
+        );
+        wire.check("UPDATE many SET n = n WHERE id = 1; COMMIT", "UPDATE 1; COMMIT; idle");
+    }
+    declare(&mut wire, FAILS_LAST);
+    wire.check("MOVE 29998 c; FETCH c", "MOVE 29998; <id>; [29999]; FETCH 1; open");
+    wire.check("FETCH c", "<id>; !22012; failed");
+}
+
+#[test]
+fn a_large_copy_is_sent_as_it_is_computed() {
+    let (_cluster, mut wire, _) = start_with_rows();
+    // One row is too large for a run that waits.
+    let wide = "id, repeat('x', CASE id WHEN 25000 THEN 6000000 ELSE 500 END), make_interval(days => id)";
+    let copy = |last: u32, options: &str| {
+        format!("COPY (SELECT {wide}, 0 / ({last} - id) FROM many ORDER BY id) TO STDOUT {options}")
+    };
+    wire.query("SET IntervalStyle = iso_8601").skim();
+    for options in ["", "(FORMAT csv, HEADER)", "(FORMAT binary)"] {
+        // What is not the last in its string is computed whole.
+        let whole = wire.query(&format!("{}; SET TimeZone = 'UTC'", copy(0, options))).replies();
+        let whole = whole.strip_suffix("SET; idle").unwrap();
+        assert!(whole.ends_with("copy done; COPY 30000; "));
+        assert!(wire.query(&copy(0, options)).replies() == format!("{whole}idle"), "{options}");
+        wire.check("BEGIN", "BEGIN; open");
+        assert!(wire.query(&copy(0, options)).replies() == format!("{whole}open"), "{options}");
+        wire.check(&format!("{TAKE}; COMMIT"), "UPDATE 1; COMMIT; idle");
+    }
+    assert!(wire.query(&copy(30000, "")).replies().ends_with("P29999D\\t0\\n; !22012; idle"));
+    wire.check("BEGIN; SAVEPOINT s", "BEGIN; SAVEPOINT; open");
+    assert!(wire.query(&copy(30000, "")).replies().ends_with("P29999D\\t0\\n; !22012; failed"));
+    wire.check(&format!("ROLLBACK TO s; {TAKE}; COMMIT"), "ROLLBACK; UPDATE 1; COMMIT; idle");
+}
+
+#[test]
+fn the_last_row_of_a_large_copy_must_hold_at_commit() {
+    let (_cluster, mut wire, mut other) = start_with_rows();
+    assert_eq!(wire.query("BEGIN; COPY (SELECT n, repeat('x', 500) FROM many) TO STDOUT").skim(), "");
+    other.check("UPDATE many SET n = 0 WHERE id = 30000", "UPDATE 1; idle");
+    assert!(wire.query(&format!("{TAKE}; COMMIT")).replies().contains("!40001"));
+}
+
+#[test]
+fn a_large_copy_is_streamed_although_it_has_yet_to_come_to_a_copy_that_is_behind() {
+    let cluster = Cluster::start(TWO_SITES, NOTES);
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    let fill = "INSERT INTO notes SELECT 'B', i FROM generate_series(1, 30000) i ON CONFLICT DO NOTHING";
+    eventually(|| wire.query(fill).replies(), |replies| replies.contains("INSERT"));
+    cluster.save_note("A", 1);
+    cluster.await_notes("B", "A", &[1]);
+    stall_copy_of_a(&cluster);
+    cluster.save_note("B", 30001);
+    let copy = "COPY (SELECT id, repeat('x', 500), 0 / (id - 1) FROM notes ORDER BY owner DESC, id DESC) TO STDOUT";
+    let replies = wire.query(copy).replies();
+    assert!(replies.contains("copy out; 30000\\t") && replies.contains("; 2\\t") && replies.ends_with("!22012; idle"));
+}
+
 #[test]
 fn a_block_cannot_move_back_behind_the_rows_that_it_has_fetched() {
     let cluster = Cluster::start(TWO_SITES, NOTES);
