@@ -14,8 +14,8 @@ use super::{Binding, Compiled, Compiler};
 use crate::catalog::{Event, Table, Trigger, split_name};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Action, Attachment, Callee, Expr, Firing, Literals, Slot, Step, TRIGGER_ROWS, Triggers, WriteKind};
-use crate::syntax::parse_expression;
 use crate::syntax::tree::{self, Name};
+use crate::syntax::{Word, parse_expression, words};
 
 /// Before the name of a transition table, as that of the variable that has its rows. No identifier has this character.
 const TRANSITION: char = '\0';
@@ -153,6 +153,10 @@ impl Compiler<'_> {
             has_transitions: trigger.old_table.is_some() || trigger.new_table.is_some(),
             condition,
             callee,
+            may_set: match trigger.is_before && trigger.is_for_each_row && event == Event::Update {
+                true => columns_set_by(&functions[overload].body, table)?,
+                false => Vec::new(),
+            },
             facts: words.into_iter().chain(numbers).chain([arguments]).collect(),
         })
     }
@@ -241,4 +245,18 @@ pub(super) fn transition_name(variable: &super::variable::Variable) -> Option<&s
 
 pub fn not_a_trigger() -> crate::error::SqlError {
     unsupported("calling a trigger function by itself", "Trigger functions can only be called as triggers.")
+}
+
+/// Those that the `body` of a trigger's function names, or all if it may replace the row as a whole.
+fn columns_set_by(body: &str, table: &Table) -> Result<Vec<usize>> {
+    let words = Vec::from_iter(words(body)?.into_iter().map(|(_, word)| word));
+    let name = |at: usize| if let Some(Word::Name(name)) = words.get(at) { name.as_str() } else { "" };
+    let has_field = |at: usize| matches!(words.get(at + 1), Some(Word::Dot));
+    let may_replace_row = (0..words.len()).any(|at| match name(at) {
+        "new" | "old" => !has_field(at) && name(at.wrapping_sub(1)) != "return",
+        "return" => !matches!(name(at + 1), "new" | "old" | "null") || has_field(at + 1),
+        _ => false,
+    });
+    let is_named = |column: &str| (0..words.len()).any(|at| name(at) == column);
+    Ok(table.visible_columns().filter(|(_, it)| may_replace_row || is_named(&it.name)).map(|(at, _)| at).collect())
 }

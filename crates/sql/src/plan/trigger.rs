@@ -28,6 +28,8 @@ pub struct Firing {
     pub has_transitions: bool,
     pub condition: Option<Expr>,
     pub callee: usize,
+    /// The columns that it may assign, if it fires before each row of an update.
+    pub may_set: Vec<usize>,
     /// The function's other arguments, which are the `TG_` variables.
     pub facts: Vec<tidemark_value::Value>,
 }

@@ -191,6 +191,11 @@ impl Machine<'_> {
         if offsets.iter().any(|offset| self.is_tested(Reading::Assigning, write.row + offset.column)) && !is_exact {
             return Err(self.counter_conflict());
         }
+        // What a trigger assigns may be made of the number that was shown, or of the true one.
+        let firings = self.triggers_of(write).into_iter().flat_map(|triggers| &triggers.firings);
+        if firings.flat_map(|it| &it.may_set).any(|column| offsets.iter().any(|it| it.column == *column)) {
+            return Err(self.counter_conflict());
+        }
         if !offsets.is_empty() {
             let row = self.access.get(key)?.ok_or_else(|| self.counter_conflict())?;
             truth = numbers_in(&write.table, &row.value)?;
