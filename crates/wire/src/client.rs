@@ -105,7 +105,7 @@ pub struct Reliance {
 }
 
 impl Request {
-    /// That writes nothing and relies on no other site, so it is answered also where the site takes no writes.
+    /// That writes nothing and relies on no other site, so it is answered also where the disk is full.
     pub fn asks_only_for_present(&self) -> bool {
         self.reliance.as_ref().is_some_and(|it| it.is_only_question.is_some())
     }

@@ -58,7 +58,18 @@ impl Node {
 
 /// What [`Refusal::Restarted`] means, and what to do about it.
 pub fn explain_restart(site: &str, awaited: &[String]) -> (String, String) {
-    let awaited = if awaited.is_empty() { "the other sites".into() } else { awaited.join(", ") };
+    if awaited.is_empty() {
+        return (
+            format!(
+                "all nodes of site {site} have restarted, and it takes no writes until it has caught up with the other sites"
+            ),
+            format!(
+                "If that does not end, the disks of {site} are from before a change of placement that is under way. Run \
+                 `tidemark apply --undo`, or from the step `switch` on retire {site} as lost"
+            ),
+        );
+    }
+    let awaited = awaited.join(", ");
     (
         format!("all nodes of site {site} have restarted, and it takes no writes until it has heard from {awaited}"),
         format!(

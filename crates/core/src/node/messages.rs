@@ -167,7 +167,7 @@ impl Node {
     pub(super) fn submit(&mut self, now: Moment, ticket: Ticket, request: Request) {
         let is_full = self.gateway.open_count() >= self.context.tuning.limits.requests_max_for(&request);
         let no_room = self.consensus.is_disk_full.then_some(Refusal::DiskFull);
-        let no_writes = no_room.or_else(|| self.lack_of_clearance()).filter(|_| !request.asks_only_for_present());
+        let no_writes = no_room.filter(|_| !request.asks_only_for_present()).or_else(|| self.lack_of_clearance());
         if let Some(refusal) = no_writes.or(is_full.then_some(Refusal::Overloaded)) {
             return self.outbox.push(refuse(ticket, refusal));
         }
