@@ -524,3 +524,11 @@ pub fn unreadable() -> SqlError {
     fail(sqlstate::DATA_CORRUPTED, "a catalog entry cannot be read")
         .with_hint("It may be from a newer version of Tidemark.")
 }
+
+/// A test of whether the `value` itself is NULL, as a constraint means it. Of a row, `IS NULL` asks about its fields.
+pub fn null_test(value: &str, of: Type, is_null: bool) -> String {
+    match matches!(of, Type::User(_)) && !of.is_enum() {
+        true => format!("num_nulls({value}) = {}", u8::from(is_null)),
+        false => format!("{value} IS {}NULL", if is_null { "" } else { "NOT " }),
+    }
+}

@@ -13,7 +13,7 @@ use super::proof::{self, Rule};
 use super::table::{add_column, is_null};
 use super::texts::{self, Holder, Watch};
 use super::{Statement, alter, excuse, foreign_key, generated, index, index_form, rewrite, sequence};
-use crate::catalog::{Catalog, Check, Table, TableColumn, quoted};
+use crate::catalog::{Catalog, Check, Table, TableColumn, null_test, quoted};
 use crate::compile::{
     Setting, check_table, compile_check_when_absent, compile_steady_default, identity_sequence, meaning,
     writable_column,
@@ -242,7 +242,7 @@ fn prove_not_null(table: &mut Table, at: usize, statement: &mut Statement, catal
     };
     let holds_for_older_rows = at >= table.older_columns && !table.is_null_in_older_rows(at);
     let rule = Rule {
-        predicate: format!("{} IS NOT NULL", quoted(name)),
+        predicate: null_test(&quoted(name), table.columns[at].of, false),
         reference: None,
         holds_for_older_rows,
         shown: &[],

@@ -6,7 +6,7 @@ use tidemark_base::{Fragment, Mode, OwnerId, Placement};
 
 use super::proof::{self, Rule};
 use super::{Statement, made_up_name};
-use crate::catalog::{Catalog, ForeignKey, Table, own_name, quoted, written_name};
+use crate::catalog::{Catalog, ForeignKey, Table, null_test, own_name, quoted, written_name};
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::Reference;
 use crate::setting::{TRUST_EXISTING_ROWS, changed};
@@ -150,7 +150,8 @@ pub fn keep_parents(child: &str, name: &str, statement: &mut Statement, catalog:
 fn prove(reference: &Reference, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let Reference { key, child, parent, .. } = reference;
     let own = |column: &usize| format!("{}.{}", quoted(own_name(&child.name)), quoted(&child.columns[*column].name));
-    let nulls: Vec<_> = key.columns.iter().map(|column| format!("{} IS NULL", own(column))).collect();
+    let nulls: Vec<_> =
+        key.columns.iter().map(|column| null_test(&own(column), child.columns[*column].of, true)).collect();
     let equal = |((column, &other), cast): ((&usize, &usize), &String)| {
         format!("\"tidemark.parent\".{} = {}{cast}", quoted(&parent.columns[other].name), own(column))
     };

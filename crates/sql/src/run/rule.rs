@@ -11,7 +11,7 @@ use tidemark_value::{SqlError, Value};
 
 use super::references::Written;
 use super::{Machine, bare_plan, index_entry};
-use crate::catalog::{Catalog, ForeignKey, Index, RowRule, Table, TriedReference, quoted};
+use crate::catalog::{Catalog, ForeignKey, Index, RowRule, Table, TriedReference, null_test, quoted};
 use crate::compile::{CompiledRule, compile_rule};
 use crate::ddl::domain::proved_conditions;
 use crate::error::{Error, Result};
@@ -150,7 +150,7 @@ impl Machine<'_> {
     /// In words, each `NOT NULL` and `CHECK`, of the table or a domain, that one of `rows` breaks. A check that may have held only when it was made is left out.
     pub(super) fn breaches(&mut self, table: &Table, rows: &[(Bytes, Row)]) -> Result<Vec<String>> {
         let required = table.visible_columns().filter(|(_, column)| column.not_null);
-        let not_null = required.map(|(_, column)| format!("{} IS NOT NULL", quoted(&column.name)));
+        let not_null = required.map(|(_, column)| null_test(&quoted(&column.name), column.of, false));
         let checks = table.checks.iter().filter(|check| !check.is_not_valid).map(|check| check.source.clone());
         let mut breaches = Vec::new();
         for predicate in not_null.chain(checks).chain(proved_conditions(table, &mut Catalog::new(self.access))?) {
