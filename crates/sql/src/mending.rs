@@ -54,7 +54,7 @@ pub fn step(mended: Mended, from: &[u8], access: &mut dyn Access) -> Result<Opti
             let has_domains = table.columns.iter().any(|it| has_domain(it.of, it.modifier));
             let is_untried = match mended {
                 Mended::Incomplete => placement.may_be_torn(rows) || has_domains && placement.withheld(rows).is_some(),
-                Mended::Older => is_suspect && placement.withheld(rows).is_none(),
+                Mended::Older => is_suspect && placement.withheld(rows).is_none() && !is_away(owner, access),
             };
             if is_untried && placement.writers(owner).first() == Some(&site) {
                 let entries = |index: &Index| index.entries_in(Fragment { table: index.id, owner }.span());
@@ -67,7 +67,7 @@ pub fn step(mended: Mended, from: &[u8], access: &mut dyn Access) -> Result<Opti
     let Some((span, table, owner, index)) = left.min_by_key(|(span, ..)| span.start.clone()) else { return Ok(None) };
     let span = Span { start: span.start.max(Bytes::copy_from_slice(from)), ..span };
     let page = access.scan(&span, Direction::Forward, 4 * PAGE_ROWS)?;
-    let mut step = Step { next: span.end, duplicates: Vec::new(), table: table.clone(), rows: Vec::new() };
+    let mut step = Step { next: span.end.clone(), duplicates: Vec::new(), table: table.clone(), rows: Vec::new() };
     let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);
     for (key, stored) in &page.rows {
         access.spend(4 + row.len() as u32)?;
@@ -81,10 +81,19 @@ pub fn step(mended: Mended, from: &[u8], access: &mut dyn Access) -> Result<Opti
         }
         step.next = Span::after(key);
         if bytes >= STEP_BYTES {
-            break;
+            return Ok(Some(step));
         }
     }
+    // What is written from now on is sound, and to follow it would never end.
+    if !page.is_full {
+        step.next = span.end;
+    }
     Ok(Some(step))
+}
+
+/// Whether the upgrade goes on without a site that writes the rows of `owner`.
+pub fn is_away(owner: OwnerId, access: &dyn Access) -> bool {
+    access.placement().writers(owner).iter().any(|site| access.sites_away().contains(site))
 }
 
 /// Whether what is stored or proved of it goes by an expression, a type of a user's or a generated column. Those could change under it.

@@ -175,6 +175,7 @@ impl<'run> Machine<'run> {
             let parameters = [values, &[name]].concat();
             if may_have_it
                 && (!reference.holds_parents(owner, self.access)
+                    || mending::is_away(owner, self.access)
                     || self.run_inner(&reference.find_parent, &reference.types, &parameters)? > 0)
             {
                 return Ok(false);

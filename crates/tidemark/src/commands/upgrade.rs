@@ -12,6 +12,8 @@ use tidemark_base::Format;
 use tidemark_core::Role;
 use tidemark_harness::Target;
 use tidemark_server::{AdminRefusal, NodeStatus};
+use tidemark_sql::literal;
+use tidemark_sql::setting::{USE_UNACCEPTED_ROWS, WITHOUT_SITES};
 
 use super::retire::indexes;
 use crate::output::say;
@@ -82,15 +84,28 @@ fn awaits_acceptance(status: &NodeStatus) -> bool {
 
 /// Earlier releases could leave indexes and constraints wrong. This comes before the format, so that a run that is cut short does it again.
 async fn mend_older_rows(roster: &Roster, members: &[&Member]) -> anyhow::Result<()> {
-    let (mut breaches, call) = (Vec::new(), "SELECT next_key, duplicate FROM tidemark.mend_older_indexes");
+    let away =
+        Vec::from_iter(roster.site_names().into_iter().filter(|site| members.iter().all(|it| it.site != **site)));
+    let (mut breaches, mut call) =
+        (Vec::new(), "SELECT next_key, duplicate FROM tidemark.mend_older_indexes".to_owned());
+    if !away.is_empty() {
+        // A site that stays with an absent one has no present.
+        let away = literal(&away.join(","));
+        call = format!(
+            "SET LOCAL tidemark.max_lag = DEFAULT; SET LOCAL {USE_UNACCEPTED_ROWS} = on; SET LOCAL {WITHOUT_SITES} = {away}; {call}"
+        );
+    }
     for site in roster.site_names() {
         let own = Vec::from_iter(members.iter().copied().filter(|member| member.site == site));
         if own.is_empty() {
-            say!("The indexes and constraints of {site} are not checked. See CHANGELOG.md for those to make again.");
+            say!(
+                "The rows of {site} and of its groups are not checked, nor are foreign keys to them. See CHANGELOG.md for the indexes \
+                 and constraints to make again."
+            );
             continue;
         }
         let target = Target::parse(&roster.dsn_of(own), Path::new(""))?;
-        let mended = indexes::go_through(&site, target, call, &mut breaches).await;
+        let mended = indexes::go_through(&site, target, &call, &mut breaches).await;
         mended.context("the format was not changed. Run this again, or name that site in --without")?;
     }
     if !breaches.is_empty() {
