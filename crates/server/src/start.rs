@@ -33,6 +33,7 @@ use crate::{DiskStatus, NodeArguments, clock, process};
 
 /// For handshakes, admin requests, the log and snapshots.
 const SPARE_FILES: usize = 384;
+const CLIENTS_MIN: usize = 32;
 
 /// Runs one node, and ends the process when the node stops. It returns only to say why the node cannot start.
 ///
@@ -99,7 +100,7 @@ impl Parts {
         let Self { arguments, release, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
-        let front_config = FrontConfig { threads: threads.to_vec(), ..front_config(&config) };
+        let front_config = FrontConfig { threads: threads.to_vec(), ..front_config(&config)? };
         let switchboard = Switchboard::new(
             config.clone(),
             Handle::current(),
@@ -236,14 +237,19 @@ fn executor(config: &Config) -> SqlExecutor {
     audited_executor(&config.secrets.current().client_user).with_certificate_policy(Box::new(needs_certificates))
 }
 
-fn front_config(config: &Config) -> FrontConfig {
+fn front_config(config: &Config) -> anyhow::Result<FrontConfig> {
     let for_store = tidemark_store::open_files_max(config.memory.store_bytes());
     let (all, for_peers) = (process::open_files_max(), 2 * config.plan.addresses.len());
-    let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
+    let for_clients = all.saturating_sub(for_store + for_peers + SPARE_FILES);
+    anyhow::ensure!(
+        for_clients >= CLIENTS_MIN,
+        "this process may open only {all} files, which leaves none for clients. Raise that to {} or more, with `ulimit -n` or LimitNOFILE",
+        (for_peers + SPARE_FILES + CLIENTS_MIN) * 4 / 3 + 1
+    );
     let mut front = FrontConfig::with_secrets(&config.secrets.current().client_user, config.secrets.for_logins());
     front.connections = Connections::of_member(config.node.member);
     front.tls = config.tls.as_ref().map(|tls| tls.for_clients());
     config.memory.limit_clients(&mut front.limits, front.tls.is_some());
     front.limits.connections_max = front.limits.connections_max.min(for_clients);
-    front
+    Ok(front)
 }

@@ -11,9 +11,9 @@ pub const MEMORY_BYTES_DEFAULT: usize = 512 << 20;
 pub fn open_files_max(memory_bytes: usize) -> usize {
     const FILES_A_MIB: usize = 8;
     // The process's other descriptors are for its clients.
-    let share = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |all| all as usize / 8);
+    let all = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |all| all as usize);
     let mib = memory_bytes >> 20;
-    (FILES_A_MIB * mib).min(share).max(mib.clamp(64, 8192))
+    (FILES_A_MIB * mib).min(all / 8).max(mib.clamp(64, 8192).min(all / 4))
 }
 
 #[derive(Clone)]
