@@ -269,9 +269,10 @@ impl Job {
     /// The retirement writes the folder's file, which must not hide that it has missed an `apply`.
     fn check_folder_is_current(&self, standing: &Standing, folder: &Cluster) -> anyhow::Result<()> {
         let (in_force, spec) = (folder.going_by(&standing.in_force), standing.in_force.placement.spec());
-        let mut settings = in_force.settings.clone();
-        settings.admin_sites.retain(|site| !self.heirs.contains_key(site));
-        let is_alike = settings == folder.settings
+        let is_present = |site: &str| in_force.site(site).is_some();
+        let leaving = self.heirs.iter().filter(|(site, heir)| is_present(site) && is_present(heir));
+        let left = leaving.fold(in_force.clone(), |cluster, (site, heir)| cluster.retiring(site, heir));
+        let is_alike = left.settings == folder.settings
             && folder.sites.iter().all(|site| in_force.site(&site.name).is_some_and(|it| it.nodes == site.nodes));
         let is_begun = standing
             .aim
