@@ -17,7 +17,7 @@ use tidemark_sql::{Column, Command, request_id_in};
 use tidemark_value::Result;
 
 use super::repeats::own_request_id;
-use super::{Failure, Session};
+use super::{Failure, Hangup, Session};
 use crate::protocol::{Frame, tag};
 use crate::statements::Prepared;
 use crate::{Host, errors};
@@ -39,6 +39,21 @@ impl<H: Host> Session<H> {
     pub(super) fn note_columns(&mut self, columns: &[Column]) {
         let bytes = columns.iter().map(|column| bounded_size(column) as usize).sum();
         self.row_bytes_max = self.row_bytes_max.max(bytes);
+    }
+
+    /// Comes before an error in a pipeline is answered, with the rows of the calls before it. The driver reads nothing until it has
+    /// sent its Sync, and has been told that those rows are [small](bounded_size).
+    pub(super) async fn skip_to_sync(&mut self) -> std::result::Result<(), Hangup> {
+        loop {
+            match self.read_ahead.pop_front().or_else(|| self.host().next_message().transpose()).transpose()? {
+                Some(frame) if matches!(frame.tag, tag::SYNC | tag::FLUSH | tag::TERMINATE) => {
+                    self.read_ahead.push_front(Ok(frame));
+                    return Ok(());
+                }
+                Some(_) => self.host().yield_now().await,
+                None => self.receive(self.settings.idle_in_transaction_timeout).await?,
+            }
+        }
     }
 
     /// For each Execute. Behind a pooler, the driver may have had the statement described on another connection.

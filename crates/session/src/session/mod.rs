@@ -198,6 +198,7 @@ impl<H: Host> Session<H> {
             _ if self.exchange.is_skipping => return Ok(()),
             other => matches!(other, tag::QUERY | tag::FUNCTION_CALL),
         };
+        let is_in_pipeline = matches!(frame.tag, tag::PARSE | tag::BIND | tag::DESCRIBE | tag::EXECUTE | tag::CLOSE);
         let handled = match self.take_whole_call(&frame) {
             Ok(None) => self.handle(frame).await,
             Ok(Some(whole)) => self.finish_whole_call(whole, &mut ends_exchange).await,
@@ -214,7 +215,12 @@ impl<H: Host> Session<H> {
             }
             // Its request may be on the way, and must not run with no id.
             Err(Failure::Error(error)) if error == errors::stray_request_id() => return Err(error.into()),
-            Err(Failure::Error(error)) => Box::pin(self.fail(error)).await,
+            Err(Failure::Error(error)) => {
+                if is_in_pipeline && !ends_exchange && self.settings.is_jdbc() {
+                    Box::pin(self.skip_to_sync()).await?;
+                }
+                Box::pin(self.fail(error)).await;
+            }
         }
         self.settle_locks().await;
         if ends_exchange { self.end_exchange().await } else { self.flush_between_messages().await }
