@@ -120,6 +120,12 @@ impl Transaction {
                     let needs_owner = self.needs_owner(report, is_fruitless_write);
                     return if needs_owner { Progress::Done(LocalResult::NeedsLeader) } else { progress };
                 }
+                // An owner that it only reads at would answer by its own ids, and show it what has changed since the first try.
+                Progress::Done(LocalResult::StoppedUnlessRepeat(Stop::NotHeld(_)))
+                    if self.interactive.is_some() && self.route.away.is_none() && self.has_used_id(attempt) =>
+                {
+                    return progress;
+                }
                 Progress::Done(LocalResult::Stopped(stop) | LocalResult::StoppedUnlessRepeat(stop))
                 | Progress::Refused(Refusal::Stopped(stop @ (Stop::NotHeld(_) | Stop::NotOwned(_)))) => {
                     if let Some(away) = &mut self.route.away {
@@ -136,6 +142,16 @@ impl Transaction {
                 _ => return progress,
             }
         }
+    }
+
+    /// Whether this node has seen its request id used at this site. One that has seen a later change of placement has.
+    fn has_used_id(&self, attempt: &Attempt) -> bool {
+        let Some(name) = self.request_id.clone() else { return false };
+        let (id, identity) =
+            (RequestId::new(name, &[], &[], 0, &DroppedCalls::default()), self.program.identity.as_deref());
+        let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
+        let found = attempt.view.read(attempt.now, newest, attempt.budget, &mut |access| id.is_used(identity, access));
+        matches!(found, tidemark_core::Attempt::Answered(answer) if answer.value)
     }
 
     /// As [`Self::follow`], for a run on this node. An ORM fetches a row before it saves it, so a block that may yet write goes after
