@@ -181,6 +181,9 @@ pub struct Settings {
     #[n(2)]
     pub lanes: LanePolicy,
     /// The tables that are always awaited. Their writes wait for report copies too, and warn of any holder that they gave up on.
+    ///
+    /// A reader at any holder then sees each answered write. No table is listed by default, since that wait is for the farthest holder.
+    /// List one that is seldom written, and whose readers must not act on an old row. See `journal/stale-plans.md`.
     #[n(3)]
     pub await_holders: BTreeSet<String>,
     /// The sites from which schema, roles and placement may be changed. None means all.
@@ -307,6 +310,9 @@ pub enum FencePolicy {
     Adaptive,
 
     /// Only fences that the transaction itself has asked for, so none was granted before it began.
+    ///
+    /// That is the form of the BackEdge paper. It is not the default because each eager write then waits for a round trip of its
+    /// own. Choose it if each write must have asked its eager peers itself. See `journal/tides.md`.
     #[n(1)]
     Own,
 }

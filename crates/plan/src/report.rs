@@ -78,7 +78,7 @@ impl Planned {
         }
         writeln!(out, ".")?;
         let Some(worst) = explanation.backedges.iter().max_by_key(|backedge| backedge.wait) else {
-            return writeln!(out, "The copy graph has no cycle, so no write waits for another site.");
+            return writeln!(out, "The copy graph has no cycle, so no write needs an eager peer.");
         };
         let reason = match (explanation.is_order_fixed, explanation.goal) {
             (true, _) => "The order is the one that the file gives under [settings].",

@@ -100,15 +100,24 @@ pub fn only_for_administrators(name: &str) -> SqlError {
 }
 
 /// Holds the answer to a write until the site's standby has it.
+///
+/// Such a write then outlives its whole site. It is off because it adds a round trip to another port, and makes the write depend on
+/// that port. Turn it on for writes that could not be made again. See `journal/standby.md`.
 pub const AWAIT_STANDBY: &str = "tidemark.await_standby";
 
 /// No longer a setting. The roles in a backup may still have it.
 pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
 
 /// Given at login, it has a node send the client on to its next host if another node leads the site.
+///
+/// That saves each write a hop. It is off because it puts all such clients on one node, and a client with one host could not log in.
+/// Turn it on for writers whose connection string lists all of a site's nodes. See `journal/a-short-path.md`.
 pub const PREFER_LEADER: &str = "tidemark.prefer_leader";
 
 /// While it is on, a long write whose rows keep changing may make any number of other writes wait, instead of being refused.
+///
+/// That lets it commit at a busy site. It is off because bookings there then wait for up to a second. Turn it on for one job that
+/// gets `57014` and cannot be split. See `journal/long-writes-and-hostages.md`.
 pub const HOLD_WRITES: &str = "tidemark.hold_writes";
 
 /// While it is on, a block that has only read the catalogs may go on to a newer table, and those answers then need not hold.

@@ -11,6 +11,8 @@ pub struct Limits {
     /// The work, in units of [`tidemark_base::Access::spend`], that a transaction may do on the node's own thread.
     pub serial_units_max: u64,
     /// Whether to prefetch the rows of every transaction, even though the store is not waiting for its disk.
+    ///
+    /// It gains nothing, and costs about as much CPU as the run. Only the simulator turns it on, to reach that path without a disk.
     pub always_prefetches: bool,
     /// How long a long transaction without a timeout of its own may compute.
     pub background_time_max: Duration,
