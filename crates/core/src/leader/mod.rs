@@ -740,8 +740,9 @@ fn leave_earlier_format(context: &Context, pending: &mut Pending) {
     let has_yet_to_choose = frontier.is_blank() && context.placement().spec().number == 0;
     let is_due = frontier.changes.course.format < oldest && !has_yet_to_choose;
     if let Some(stream_id) = frontier.stream_id.filter(|_| is_due) {
-        // One format at a time, which tells a migration from a founding.
-        for format in (frontier.changes.course.format.0 + 1).max(tidemark_base::Format::ELEVEN.0)..=oldest.0 {
+        // One format at a time, which tells a migration from a founding. A site that joins has nothing to migrate.
+        let next = (frontier.changes.course.format.0 + 1).max(tidemark_base::Format::ELEVEN.0);
+        for format in if frontier.is_blank() { oldest.0 } else { next }..=oldest.0 {
             pending.record(Event::Found(stream_id, Some(tidemark_base::Format(format))));
         }
     }

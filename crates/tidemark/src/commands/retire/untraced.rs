@@ -20,12 +20,17 @@ impl Job {
             return Ok(());
         }
         let endpoints = self.folder.endpoints()?;
+        // A site that was added after the upgrade knows nothing of it.
+        let mut asking = tokio::task::JoinSet::new();
         for site in outlook.present.cluster.sites.iter().filter(|it| !self.heirs.contains_key(&it.name)) {
-            let ask = async {
-                let mut answer = endpoints.direct(&site.name)?.connect(0).await?.query(STATE_QUERY).await?;
+            let target = endpoints.direct(&site.name);
+            asking.spawn(tokio::time::timeout(PATIENCE, async move {
+                let mut answer = target?.connect(0).await?.query(STATE_QUERY).await?;
                 State(answer.outcomes.pop().unwrap_or_default().rows).untraced_until()
-            };
-            if let Ok(Ok(Some(until))) = tokio::time::timeout(PATIENCE, ask).await {
+            }));
+        }
+        for answer in asking.join_all().await {
+            if let Ok(Ok(Some(until))) = answer {
                 let now = jiff::Timestamp::now().as_microsecond().try_into()?;
                 ensure!(
                     coming_lapse(until.min(now))?.is_none(),
@@ -34,7 +39,6 @@ impl Job {
                      See to it that no application repeats a request from before the upgrade, and add --give-up-request-ids",
                     list(self.heirs.keys())
                 );
-                break;
             }
         }
         Ok(())
