@@ -93,4 +93,4 @@ refused booking has begun. Refusals that ended after the delay was lifted are le
 - [`slow_uplink_stops_plain_bookings`](bugs/slow_uplink_stops_plain_bookings.md) and [`overloaded_site_gets_others_refused`](bugs/overloaded_site_gets_others_refused.md) are open.
 - An overloaded port refused some bookings for 8 to 14 s after its load had ended, all with `53T01`. We did not trace that.
 - Two of the three thin returns had one election in the cluster. It refused nothing elsewhere, and we did not find out where it was. An earlier run with one, on a slower build, refused 0.13%.
-- A detour is never replaced by a shorter one while it works.
+- A detour was never replaced by a shorter one while it worked. [Now it is](bugs/long_detour_is_never_shortened.md).

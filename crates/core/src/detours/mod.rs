@@ -2,7 +2,8 @@
 //!
 //! Nothing is sent while pings are answered. When a site falls quiet, the leader probes ways to it ([`search`]), and takes
 //! one that a probe has come by. It then sends all that is for that site both ways, so a wrong suspicion costs no time and a
-//! flapping link no gap. The detour ends once the link has answered for a while without a break.
+//! flapping link no gap. The detour ends once the link has answered for a while without a break. Until then it may give way to a
+//! far shorter one ([`shortcuts`]).
 //!
 //! A search is dear, and begins well before a peer counts as unreachable. So a link that has often fallen quiet and come back by itself
 //! must be quiet for longer than it has lately been, if its round trips are unsteady too. One on which the stream is
@@ -13,6 +14,7 @@
 
 mod seals;
 mod search;
+mod shortcuts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use tidemark_wire::message::Body;
 
 use self::seals::{Seals, introduction};
 use self::search::{Search, Way, round_trip};
+use self::shortcuts::Shortcuts;
 use crate::context::Context;
 use crate::leader::Touch;
 use crate::tuning::Timeouts;
@@ -48,6 +51,7 @@ pub(crate) struct Detours {
     seals: Seals,
     /// The rest is used only while this node leads.
     search: Search,
+    shortcuts: Shortcuts,
     links: BTreeMap<SiteId, Link>,
     review_at: Moment,
 }
@@ -67,6 +71,7 @@ struct Link {
     lull: Duration,
     gaps: Range<Duration>,
     round_trips: Range<Duration>,
+    last_round_trip: Duration,
     /// By how much the pings take longer than is usual and than the plan says of their way, if that is beyond doubt.
     excess: Duration,
     /// The same, however little it is.
@@ -93,6 +98,7 @@ impl Default for Link {
             unrest: Duration::ZERO,
             gaps: Range::new(PROBATION),
             round_trips: Range::new(USUAL_AFTER),
+            last_round_trip: Duration::ZERO,
             lapses: LAPSES,
             returned_at: None,
             is_spared: false,
@@ -155,8 +161,8 @@ struct Offer {
 
 impl Detours {
     pub fn new(context: Arc<Context>, node: NodeId, newest_format: Format) -> Self {
-        let (seals, search, links, review_at) = Default::default();
-        Self { context, node, newest_format, seals, search, links, review_at }
+        let (seals, search, shortcuts, links, review_at) = Default::default();
+        Self { context, node, newest_format, seals, search, shortcuts, links, review_at }
     }
 
     pub fn replan(&mut self, context: Arc<Context>) {
@@ -169,7 +175,7 @@ impl Detours {
     }
 
     pub fn begin_to_lead(&mut self) {
-        (self.search, self.links) = Default::default();
+        (self.search, self.shortcuts, self.links) = Default::default();
     }
 
     /// Part of a stream, a reseed or a fill has come from `site`'s leader, and not by a detour.
@@ -251,7 +257,7 @@ impl Detours {
             let latest = measured(touch.site).inspect(|&it| link.round_trips.note(now, it)).unwrap_or_default();
             let usual = planned + link.round_trips.least().saturating_sub(direct());
             link.excess = if is_far_slower(latest, usual, Duration::ZERO) { latest - usual } else { Duration::ZERO };
-            link.unrest = latest.saturating_sub(usual);
+            (link.unrest, link.last_round_trip) = (latest.saturating_sub(usual), latest);
             link.note_gaps(now, touch, self.context.tuning.timeouts.usual_quiet());
         }
         self.spare_returning_links(now, &touches);
@@ -320,6 +326,12 @@ impl Detours {
             if link.detour.is_none() {
                 self.review_at = self.review_at.min(now + timeouts.heartbeat / 5);
             }
+            if let Some((detour, _)) = link.detour.as_mut().filter(|(it, _)| is_echo && it.last() == way.last())
+                && self.shortcuts.has_found(now, &way, link.last_round_trip)
+            {
+                tracing::debug!(to = self.context.name(site), ?way, "shortening a detour");
+                detour.clone_from(&way);
+            }
             let cost = (!is_echo, round_trip(&self.context, &way));
             if link.offer.as_ref().is_none_or(|offer| cost <= offer.cost || now >= offer.until) {
                 link.offer = Some(Offer { way, at: now, until, cost });
@@ -381,7 +393,7 @@ impl Detours {
         // While the link itself is down, its gaps and delays are those of its detours, which another may mend.
         let is_hopeful = |link: &Link| !link.is_troubled(now) || link.is_down(now, ROUND_TRIP_MAX);
         let is_urgent = |site| is_hopeful(&self.links[&site]) && is_missed(site);
-        let mut search = std::mem::take(&mut self.search);
+        let (mut search, mut shortcuts) = (std::mem::take(&mut self.search), std::mem::take(&mut self.shortcuts));
         let working = || {
             let leaders = touches.iter().filter(|touch| !is_quiet(touch)).filter_map(|touch| touch.leader);
             let ways = leaders.map(|it| (it.site, self.detour_to(it).cloned().unwrap_or_else(|| vec![self.node, it])));
@@ -397,7 +409,13 @@ impl Detours {
             let ways = nodes.map(|node| [&way[..], &[node]].concat());
             outputs.extend(ways.map(|way| send(way, Cargo::Probe(introduction(&self.context)))));
         }
-        self.search = search;
+        let settled = touches.iter().filter(|touch| !is_quiet(touch)).map(|touch| &self.links[&touch.site]);
+        let detours =
+            settled.filter(|link| link.is_down(now, PROBATION)).filter_map(|link| Some(&link.detour.as_ref()?.0));
+        if let Some(way) = shortcuts.poll(&self.context, now, detours, working) {
+            outputs.push(send(way, Cargo::Probe(introduction(&self.context))));
+        }
+        (self.search, self.shortcuts) = (search, shortcuts);
     }
 
     fn detour_to(&self, node: NodeId) -> Option<&Way> {

@@ -72,6 +72,31 @@ fn the_only_way_is_found_though_it_passes_three_ports() -> Script {
     ports.cluster.finish().map(drop)
 }
 
+#[test]
+fn a_long_detour_gives_way_to_a_short_one_that_has_come_back_and_that_costs_no_refusal() -> Script {
+    let mut ports = Ports::new(4, |mix| {
+        let round_trips = &mut std::sync::Arc::make_mut(&mut mix.plan).round_trips;
+        for (one, other) in (0..4).flat_map(|one| (0..4).map(move |other| (one, other))).filter(|it| it.0 != it.1) {
+            round_trips[one][other] = millis(if one.max(other) == 3 { 120 } else { 20 });
+        }
+    })?;
+    let relays = |ports: &Ports| {
+        let detours = ports.cluster.status(node_of(SiteId(0))).unwrap().leading.detours;
+        detours.into_iter().find(|it| it.site == "P2").unwrap().through
+    };
+    ports.strike(Fault::CutLinks, &[(0, 2), (2, 0), (1, 2), (2, 1)])?;
+    ports.send(8000, Ports::booking)?;
+    assert_eq!(relays(&ports), ["P3"]);
+    ports.strike(Fault::MendLinks, &[(1, 2), (2, 1)])?;
+    let sent = ports.send(4000, Ports::either)?;
+    ports.results(&sent)?;
+    assert_eq!(relays(&ports), ["P1"]);
+    ports.strike(Fault::CutLinks, &[(1, 2), (2, 1)])?;
+    ports.send(3000, Ports::booking)?;
+    assert_eq!(relays(&ports), ["P3"]);
+    ports.cluster.finish().map(drop)
+}
+
 /// Each cut ends a detour, and the bridge is the furthest port. That used to look like a bad line, on which the search is slow.
 #[test]
 fn when_links_are_cut_one_by_one_until_one_port_joins_two_halves_all_are_in_reach_two_seconds_later() -> Script {
