@@ -6,7 +6,7 @@
 
 **Cause.** The decoder read a page of every feed in one read, and a page has at least one change.
 
-**Fix.** The feeds that have changes share 8 MiB evenly, and those whose turn comes first get 8 MiB more. A feed that has no room for its next change
+**Fix.** The feeds that have changes share 8 MiB evenly, and those whose turn comes first get 8 MiB more, or [less while many consumers are busy](consumers_of_wide_rows_pass_memory_budget.md). A feed that has no room for its next change
 notes only that change's place and its transaction's size, which is all that the merge and the LSNs need. It is read again when its turn comes.
 
 **Siblings.** Refills had the same flaw, and so did one transaction that wrote to many tables. A small change no longer keeps its stored page in memory.

@@ -11,6 +11,8 @@
 **Siblings.** Every notification woke every listener, and each decoded it. Now the node decodes it once and keeps the last 8 MiB by channel (`session/src/hearing.rs`).
 Only that channel's listeners wake, and a stalled one not at all. A listener whose channels are quiet moves on without reading, so a flood on another cannot make it miss anything.
 
+An independent test of clients found that too, as `idle_listeners_stall_node_for_other_channel`. Among 6,000 listeners, one notification took 1,100 ms of CPU, and now takes 1.3.
+
 **Cost.** Up to 8 MiB at a node that has listeners. One that is further behind still reads the feed for itself, and reads a page again whenever its socket fills.
 A role that loses its right to the site now loses an idle listener at that listener's next notification, and not at anybody's.
 

@@ -6,12 +6,15 @@
 use std::sync::Arc;
 
 use tidemark_base::{MemoryPool, Reservation, SHARE_PER_FREE, Workload};
+use tidemark_executor::Answer;
+use tidemark_sql::Spool;
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::Login;
 
 /// A buffer smaller than this is never refused.
 pub const GRAIN_BYTES: usize = 16 << 10;
+pub const ROW_BYTES_COUNTED_MAX: usize = 64 << 20;
 
 pub struct ClientPools {
     /// Also for connections that have yet to log in.
@@ -19,12 +22,14 @@ pub struct ClientPools {
     /// For roles that may write only through grants on single objects.
     confined: Arc<MemoryPool>,
     write: Arc<MemoryPool>,
+    /// For the changes on their way to all consumers of slots, whatever their roles.
+    pub consumers: Arc<MemoryPool>,
 }
 
 /// A role that is alone in its pool can hold `role_bytes_max`.
 pub fn client_pools(role_bytes_max: usize) -> ClientPools {
     let pool = || MemoryPool::strict(role_bytes_max + role_bytes_max / SHARE_PER_FREE, GRAIN_BYTES);
-    ClientPools { read: pool(), confined: pool(), write: pool() }
+    ClientPools { read: pool(), confined: pool(), write: pool(), consumers: pool() }
 }
 
 impl ClientPools {
@@ -36,6 +41,17 @@ impl ClientPools {
         };
         pool.share(login.identity.as_ref().map_or(u64::MAX, |identity| identity.serial.into()))
     }
+}
+
+/// What these answers hold while they are sent. Of those that are on the disk, that is one row at a time.
+pub fn bytes_to_send(answers: &[Answer]) -> usize {
+    let from_disk = answers.iter().map(|answer| bytes_from_disk(answer.spool.as_deref())).max();
+    answers.iter().map(Answer::footprint).sum::<usize>() + from_disk.unwrap_or(0)
+}
+
+/// A row counts for no more than a pool that is half free can grant, so that any can be read.
+pub fn bytes_from_disk(spool: Option<&Spool>) -> usize {
+    spool.map_or(0, |spool| spool.widest_row().min(ROW_BYTES_COUNTED_MAX))
 }
 
 /// Changes to a reservation that fail with the error for the client.

@@ -21,7 +21,7 @@ use tidemark_value::{SqlError, Type, Value};
 
 use crate::block::BlockStatus;
 use crate::cursors::{Declared, Passed};
-use crate::memory::{GRAIN_BYTES, Reserve};
+use crate::memory::{GRAIN_BYTES, Reserve, bytes_from_disk, bytes_to_send};
 use crate::protocol::reply::{self, Formats, Severity};
 use crate::protocol::{CopyWriter, Hangup};
 use crate::savepoints::Innermost;
@@ -248,7 +248,9 @@ impl Replies {
         rows: Vec<Vec<Value>>,
         spool: Option<Arc<Spool>>,
     ) -> Unfetched {
-        let bytes = footprint(&rows) + columns.iter().flatten().map(Column::footprint).sum::<usize>();
+        let bytes = footprint(&rows)
+            + bytes_from_disk(spool.as_deref())
+            + columns.iter().flatten().map(Column::footprint).sum::<usize>();
         let mut total = self.kept.lock();
         let grown = total.bytes() + bytes;
         total.force(grown);
@@ -429,7 +431,7 @@ impl Replies {
     ) -> Option<Arc<Description>> {
         let (start, mut replaced) = (self.gaps.first()?.0, None);
         let mut memory = self.memory.reserve();
-        memory.force(answers.iter().map(Answer::footprint).sum());
+        memory.force(bytes_to_send(&answers));
         let between = self.output.split_off(start);
         let (mut answers, mut written) = (answers.into_iter(), 0);
         let mut gaps = std::mem::take(&mut self.gaps);

@@ -9,16 +9,19 @@ use std::sync::Arc;
 
 use tidemark_base::{Moment, Position, Workload, allocated, encoding};
 use tidemark_core::{Budget, Refusal, Snapshot, Step};
-use tidemark_executor::{Answer, Digest, Remainder, errors::is_accidental, partial_digest};
+use tidemark_executor::{Answer, Digest, Remainder, errors::is_accidental, footprint, partial_digest};
 use tidemark_sql::{Column, Spool, Tally, Tap};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
 use crate::job::{Attempt, Job, Progress, TimeLimit, done};
+use crate::memory::{ROW_BYTES_COUNTED_MAX, Reserve, bytes_from_disk};
 use crate::runner::Runner;
 use crate::{Coroutine, Host};
 
 /// A run looks up about once a millisecond, and asks whether to go on at every so many.
 const LOOKS_A_QUESTION: u32 = 16;
+/// A block of narrow rows takes less memory than this.
+const USUAL_BYTES_MAX: usize = 4 << 20;
 
 pub struct Stream {
     remainder: Box<Remainder>,
@@ -123,6 +126,7 @@ impl Stream {
                 }
                 Some(Item::GivesUp | Item::Working) => break,
                 Some(item) => {
+                    runner.require_room_for(&rows, None)?;
                     self.run = matches!(item, Item::Block(..)).then_some(run);
                     return self.take(item, rows);
                 }
@@ -131,6 +135,7 @@ impl Stream {
         }
         if !wants_all && self.remainder.tally.has_bookmark() {
             let (item, rows) = runner.run_job(OneBlock(self.remainder.clone()), limit).await?.1?;
+            runner.require_room_for(&rows, None)?;
             return self.take(item, rows);
         }
         let (_, ran) = runner.run_job(Whole(self.remainder.clone()), limit).await?;
@@ -139,6 +144,7 @@ impl Stream {
                 self.state = State::FailedUnchecked;
             }
         })?;
+        runner.require_room_for(&answer.0.rows, answer.0.spool.as_deref())?;
         self.state = State::Whole(answer.1);
         let Answer { rows, spool, .. } = answer.0;
         self.count = spool.as_ref().map_or(rows.len(), |spool| spool.count());
@@ -184,6 +190,14 @@ impl Stream {
             });
         });
         run.map(WaitingRun)
+    }
+}
+
+impl<H: Host> Runner<H> {
+    /// Rows that have been tallied can no longer be refused, and are kept until the client has taken them.
+    fn require_room_for(&mut self, rows: &[Vec<Value>], spool: Option<&Spool>) -> Result<()> {
+        let bytes = footprint(rows) + bytes_from_disk(spool);
+        if bytes > USUAL_BYTES_MAX { self.listings.check_available(bytes.min(ROW_BYTES_COUNTED_MAX)) } else { Ok(()) }
     }
 }
 

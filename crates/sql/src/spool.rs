@@ -22,6 +22,7 @@ pub struct Spool {
     unwritten: Vec<u8>,
     /// Only for an answer.
     hash: Option<Context>,
+    widest_row: usize,
 }
 
 /// A place among some blocks of a spool.
@@ -34,7 +35,7 @@ pub struct SpoolReader {
 
 impl Spool {
     pub(crate) fn new(file: Box<dyn Spill>) -> Self {
-        Self { file, ends: Vec::new(), counts: Vec::new(), count: 0, unwritten: Vec::new(), hash: None }
+        Self { file, ends: Vec::new(), counts: Vec::new(), count: 0, unwritten: Vec::new(), hash: None, widest_row: 0 }
     }
 
     pub(crate) fn for_answer(self) -> Self {
@@ -57,6 +58,11 @@ impl Spool {
         self.count
     }
 
+    /// The most memory that one row of an answer takes once it is read back.
+    pub fn widest_row(&self) -> usize {
+        self.widest_row
+    }
+
     /// Some of the rows at these `places`: the first, or if `from_end` the last, and those that share its block. They are in order.
     pub fn rows_at(&self, places: Range<usize>, from_end: bool) -> Result<Vec<Vec<Value>>, SqlError> {
         let block = self.counts.partition_point(|&count| count <= if from_end { places.end - 1 } else { places.start });
@@ -71,6 +77,9 @@ impl Spool {
     pub(crate) fn push(&mut self, row: &[Value]) -> Result<(), SqlError> {
         encoding::append(&row, &mut self.unwritten);
         self.count += 1;
+        if self.hash.is_some() {
+            self.widest_row = self.widest_row.max(row_bytes(row));
+        }
         if self.unwritten.len() >= BLOCK_BYTES { self.flush().map(drop) } else { Ok(()) }
     }
 
@@ -85,6 +94,7 @@ impl Spool {
             self.counts.push(self.count);
             self.hash.iter_mut().for_each(|hash| hash.update(&self.unwritten));
             self.unwritten.clear();
+            self.unwritten.shrink_to(4 * BLOCK_BYTES);
         }
         Ok(self.ends.len())
     }

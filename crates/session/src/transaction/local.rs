@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidemark_base::{Position, Stop, Workload};
 use tidemark_core::{CopiesRead, Freshness, ReadRequest, Refusal, View};
 use tidemark_executor::{
-    Answer, Call, End, Guard, Identity, Report, Run, Statement, catch_panic, errors, grantee_of, rights_of,
+    Call, End, Guard, Identity, Report, Run, Statement, catch_panic, errors, grantee_of, rights_of,
 };
 use tidemark_sql::temporary::Room;
 use tidemark_sql::{Error, Group, Rights, Tag};
@@ -223,7 +223,7 @@ impl Transaction {
             return Progress::Done(LocalResult::NeedsLeader);
         }
         // Nothing has taken effect, so unlike a commit this can still be refused for the memory that it takes.
-        let answer_bytes = report.answers.iter().map(Answer::footprint).sum();
+        let answer_bytes = crate::memory::bytes_to_send(&report.answers);
         let is_fruitless_write = rights.may_write() && self.is_fruitless_write(&report, attempt);
         Progress::Done(match self.hold_writes(attempt).and_then(|()| self.memory.check_available(answer_bytes)) {
             Ok(()) => LocalResult::Ran { report, receipt, rights, is_fruitless_write, copies_read },

@@ -22,9 +22,7 @@ use crate::role::Grantee;
 
 /// So many changes are read at a time, of all feeds together.
 const CHANGES_AT_ONCE: usize = 32 << 10;
-/// The feeds that have changes share this much evenly. Those whose changes are due first have as much again.
-const SHARED_BYTES: usize = 8 << 20;
-/// So many of the first may keep whole pages. The others get room for one change.
+/// So many of the feeds whose changes are due first may keep whole pages. The others get room for one change.
 const WHOLE_PAGES: usize = 8;
 const OUTPUT_BYTES_MAX: usize = 1 << 20;
 /// No transaction has so many changes that their numbers reach further than this beyond its tick.
@@ -32,6 +30,9 @@ const OVERFLOW_MICROS_MAX: u64 = 50_000;
 
 pub struct Decoder {
     pub consumer: Consumer,
+    /// What a read may leave it with, besides [the next change](Self::next_bytes). The feeds that have changes share one half
+    /// evenly, and those that are due first get the other.
+    pub room: usize,
     /// The end of the present stretch.
     through: Tick,
     sources: Vec<Source>,
@@ -83,7 +84,7 @@ impl Decoder {
     /// It counts from the end of `restart`, and sends from `start` on.
     pub fn new(consumer: Consumer, restart: Tick, start: Lsn) -> Self {
         let (sources, renewals, free, open, writer) = Default::default();
-        Self { consumer, through: restart, sources, renewals, free, start, sent: start, open, writer }
+        Self { consumer, room: 0, through: restart, sources, renewals, free, start, sent: start, open, writer }
     }
 
     /// Whether a consumer can have come to `lsn` by the changes up to `offered`.
@@ -104,6 +105,21 @@ impl Decoder {
         !self.renewals.is_empty() || self.sources.iter().any(Source::has_more)
     }
 
+    /// Those of the changes that it holds.
+    pub fn bytes(&self) -> usize {
+        self.sources.iter().map(Source::bytes).sum()
+    }
+
+    /// Those of the change that is due first, as far as that is known. A refill brings it, however large it is.
+    pub fn next_bytes(&self) -> usize {
+        self.sources.iter().filter(|it| it.has_more()).min_by_key(|it| it.next_kind()).map_or(0, Source::next_bytes)
+    }
+
+    /// Gives up the changes that it holds, to read them again.
+    pub fn shrink(&mut self) {
+        self.sources.iter_mut().for_each(|source| source.shrink_to(0));
+    }
+
     pub fn survey(&self, grantee: Option<&Grantee>, access: &mut dyn Access) -> Result<Stretch> {
         let after = Position::end_of(self.through);
         let selection = self.consumer.select(after, grantee, access)?;
@@ -116,7 +132,7 @@ impl Decoder {
         }
         // The run moves back to where all are complete before it has read anything.
         sources.iter().try_for_each(|it| access.changes_from(it.fragment, it.next, 0).map(drop))?;
-        let (limit, share) = (page_limit(sources.len()), SHARED_BYTES / sources.len().max(1));
+        let (limit, share) = (page_limit(sources.len()), self.room / 2 / sources.len().max(1));
         let read = |source: Source| source.read(limit, share, access).map(|page| (source, page));
         let sources = sources.into_iter().map(read).collect::<Result<_>>()?;
         Ok(Stretch {
@@ -148,10 +164,10 @@ impl Decoder {
         let mut in_order = Vec::from_iter(self.sources.iter().enumerate().filter(|(_, source)| source.has_more()));
         in_order.sort_by_key(|(_, source)| source.next_kind());
         let limit = page_limit(in_order.iter().filter(|(_, source)| source.rest.is_some()).count());
-        let (share, mut spare, mut refill) = (SHARED_BYTES / in_order.len().max(1), SHARED_BYTES, Refill::default());
+        let (share, mut spare, mut refill) = (self.room / 2 / in_order.len().max(1), self.room / 2, Refill::default());
         for (rank, (at, source)) in in_order.into_iter().enumerate() {
             let allowance = match rank {
-                0 => usize::MAX,
+                0 => (share + spare).max(source.next_bytes()),
                 1..WHOLE_PAGES => share + spare,
                 _ if source.next_bytes() <= share + spare => share.max(source.next_bytes()),
                 _ => share,

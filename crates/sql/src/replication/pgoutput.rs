@@ -106,6 +106,7 @@ impl Writer {
                 }
             });
         }
+        self.row.clear();
         transaction.used += numbers;
         Ok(pass == Pass::First && !put_off.is_empty())
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Buf;
-use tidemark_base::{Moment, Position, Tick};
+use tidemark_base::{Moment, Position, Reservation, Tick};
 use tidemark_core::{Freshness, ReadRequest};
 use tidemark_sql::replication::{
     Consumer, Decoder, Holdings, Lsn, Need, Sender, Slot, SlotWrite, Start, cannot_go_on, keepalive,
@@ -30,6 +30,11 @@ const SURVEY_SHARE: u32 = 10;
 const ASK_AFTER: Duration = Duration::from_secs(10);
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 const RESTARTS_MAX: usize = 1024;
+/// The [room](Decoder::room) that a consumer always has, and what it gets while the consumers' pool is under half full.
+const ROOM_BYTES_MIN: usize = 1 << 20;
+const ROOM_BYTES_MAX: usize = 16 << 20;
+/// A change is held as it is stored, as a row and as a message.
+const COPIES: usize = 3;
 
 struct Stream {
     name: String,
@@ -54,6 +59,8 @@ struct Work {
     new_holdings: Option<Holdings>,
     publications: Vec<u32>,
     output: Vec<u8>,
+    /// For the decoder's changes, and the output until it has been sent.
+    memory: Reservation,
 }
 
 impl<H: Host> Session<H> {
@@ -111,7 +118,8 @@ impl<H: Host> Session<H> {
         let consumer = Consumer { publications, holdings, offered: slot.offered };
         let (decoder, now) = (Decoder::new(consumer, restart, start), self.host().now());
         let (new_holdings, publications, output, restarts) = Default::default();
-        let work = Work { decoder, need: Need::Stretch, floor: slot.offered, new_holdings, publications, output };
+        let (need, memory) = (Need::Stretch, self.runner.shared.memory.consumers.reserve());
+        let work = Work { decoder, need, floor: slot.offered, new_holdings, publications, output, memory };
         let sent = start;
         let mut stream =
             Stream { name, slot, restarts, sent, written_at: now, told_at: now, heard_at: now, is_reply_due: true };
@@ -127,6 +135,10 @@ impl<H: Host> Session<H> {
             if self.attend(stream, next_survey.filter(|_| is_survey)).await? {
                 return Ok(());
             }
+            if !work.make_room(self.runner.shared.limits.memory_bytes_max / 2) {
+                self.pause(PAUSE).await?;
+                continue;
+            }
             let began = self.host().now();
             let (now, zone) = (self.host().wall_clock().0, self.settings.text_style.zone.clone());
             let outcome;
@@ -137,7 +149,8 @@ impl<H: Host> Session<H> {
                     Some(began + (SURVEY_SHARE * self.host().now().since(began)).clamp(STRETCH_INTERVAL, BEAT));
             }
             // What is whole is sent even if the next change cannot be.
-            self.replies.output.append(&mut work.output);
+            work.memory.force(work.decoder.bytes() + work.output.len());
+            self.replies.output.extend(std::mem::take(&mut work.output));
             stream.note_sent(work.decoder.sent());
             // A consumer that waits for some LSN learns at once that it has all.
             stream.is_reply_due |= !is_survey && work.need == Need::Stretch;
@@ -253,6 +266,24 @@ impl Stream {
 }
 
 impl Work {
+    /// Reserves what the next step may take, once the last one's output has been sent. False if a wide row must wait for other
+    /// consumers, and this one then holds nothing that they could be waiting for.
+    fn make_room(&mut self, half_of_pool: usize) -> bool {
+        let (held, next) = (self.decoder.bytes(), self.decoder.next_bytes());
+        let is_wide = self.need == Need::Refill && next > ROOM_BYTES_MIN;
+        self.memory.force(held);
+        if is_wide && !self.memory.try_resize((held + COPIES * next).min(half_of_pool)) {
+            self.decoder.shrink();
+            self.memory.force(0);
+            return false;
+        }
+        let least = self.memory.bytes();
+        let has_plenty = self.memory.try_resize(least + ROOM_BYTES_MAX + half_of_pool);
+        self.decoder.room = if has_plenty { ROOM_BYTES_MAX } else { ROOM_BYTES_MIN };
+        self.memory.force(least + self.decoder.room);
+        true
+    }
+
     /// Begins the next stretch, or else writes some of this one.
     fn advance(&mut self, reader: &Reader, now: i64) -> Read<()> {
         let freshness = Freshness { max_lag: None, after: Some(self.floor) };
