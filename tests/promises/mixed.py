@@ -78,7 +78,9 @@ def settle(site, entry):
             except Error as error:
                 # An heir does not take its port's place in the group. It has the port's ids, so this refusal too says that no try took effect.
                 is_no_member = route.get(site) == "D" and error.code == "42501" and "site D may not write G's rows" in str(error)
-                if not (ORDINARY(error.code) or is_no_member or error.code in ("0A000", "55T06", "55T03", "22P02", "2BP01")):
+                # So does that of a migration of another port's home table.
+                is_not_home = entry["kind"] == "ddl" and error.code == "42501" and not route.get(site)
+                if not (ORDINARY(error.code) or is_no_member or is_not_home or error.code in ("0A000", "55T06", "55T03", "22P02", "2BP01")):
                     raise
                 if entry["outcome"] == "committed" or error.code == "55T06":
                     wrong.append(f"P74: the repeat of {entry['id']}, which is {entry['outcome']}, got {error}")
