@@ -34,9 +34,14 @@ No lost write and no wrong answer. These happen with no fault, and are now named
 
 - **Behind a queue of others' changes of the schema, a write gets `55T02` or `57014` after 2 s.** In one trace, three sites were each changing it.
 - **Slow clients' retries can stall a healthy site.** In `--calm` seed 50, leases of 300 ms at two sites kept a third's clock standing for over 500 ms, so a reader went back with its WARNING.
-- A repeat of a forwarded request gets `40003` while its owner's rows change hands.
+- A repeat of a forwarded request gets `40003` in place of a refusal: while its owner's rows change hands, or at its own timeout or cancel.
+- A COMMIT that a closing port has forwarded gets `40003` if that port is removed meanwhile.
+
+The last two showed only in 6 of 400 further seeds, after the first 240 had passed.
 
 One failure was the check's own error, and explains the seeds in which "a log entry passes its bound". A change of the schema is not cut into pieces, and one entry both decided and sent it: 2,463 and 2,020 bytes, with a seed's bound of 5,260 for all. An entry with a table's definition may now be 6,000 bytes larger.
+
+Another explains the "doubtful `55000`" of a unique index. In `--calm` seed 3100000187 other clients dropped its table three times, but only two of the provisional indexes had reached a disk, where the check counted them. It now counts the table's drops too.
 
 ## What is still lax
 

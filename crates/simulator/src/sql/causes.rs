@@ -27,8 +27,12 @@ impl Check<'_> {
                 "57014" => request.timeout.is_some() || has_little_room || may_have_waited(),
                 "55T02" => may_have_waited(),
                 "55T01" => is_changing,
-                // Its first attempt may have committed, and its owner's rows are changing hands.
-                "40003" => is_changing && !std::ptr::eq(attempt, &request.attempts[0]),
+                // A repeat that cannot hear its owner says so, in place of a refusal: its first attempt may have committed.
+                "40003" if !std::ptr::eq(attempt, &request.attempts[0]) => {
+                    attempt.was_cancelled || request.timeout.is_some() || may_have_waited()
+                }
+                // No owner answers a site once that has been removed.
+                "40003" => is_changing && self.mix.departure.as_ref().is_some_and(|it| it.site == attempt.node.site),
                 _ => false,
             }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidemark_base::Position;
 
 use super::check::Check;
-use super::request::{Request, Told};
+use super::request::{Attempt, Request, Told};
 use super::statement::{Key, Model, Statement};
 use crate::check::{Violation, ensure};
 use crate::coverage::{Coverage, Path};
@@ -39,6 +39,19 @@ impl Check<'_> {
         Ok(())
     }
 
+    /// A table takes its provisional indexes with it, also one that has yet to reach a disk.
+    fn has_lost_table_thrice(&self, request: &Request, attempt: &Attempt) -> bool {
+        let drops_its_table = |it: &Statement| {
+            let is_indexed =
+                |table| request.statements.iter().any(|it| matches!(it, &Statement::CreateUnique(own) if own == table));
+            matches!(*it, Statement::DropTable(table) if is_indexed(table))
+        };
+        let overlaps = |it: &Attempt| it.began <= attempt.span().end && attempt.began <= it.span().end;
+        let committed = self.receipts.keys().map(|&number| &self.requests[number]);
+        committed.filter(|it| it.statements.iter().any(drops_its_table) && it.attempts.iter().any(overlaps)).count()
+            >= 3
+    }
+
     /// Each `23505` and `55000` must fit one of `states`, and no older one than its connection had seen.
     pub fn check_duplicates_were_there(
         &self,
@@ -58,7 +71,7 @@ impl Check<'_> {
                     models.any(|model| first_duplicate(model, &request.statements, |_| false).is_some())
                         || makes_index && self.loss.is_some_and(|(_, it)| !it.is_gathered_by(since))
                 } else if matches!(&attempt.told, Told::Error { message, .. } if message.contains("again and again"))
-                    && self.outlasted_drops.contains(&number)
+                    && (self.outlasted_drops.contains(&number) || self.has_lost_table_thrice(request, attempt))
                 {
                     // This `55000` speaks of no duplicate, and the disks bear it out.
                     true
