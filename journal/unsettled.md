@@ -24,8 +24,7 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - A site that has written nothing stops with "has later data" if its disk goes back across a lost port's retirement, or across an `apply` as a group's member. An independent test saw it.
 - By reading, a restore assumes that versions grow more slowly than microseconds pass. A rewrite can now add 2^23 at once, so a second restore of one backup might repeat versions.
 - By reading, under `accepts_ids`, deleting a row that had moved to a higher floor lifts every owner's new rows by about 2^33. That may cancel the half step of `version_after_move`.
-- Seed 980000684 at `6da57b33` is one more holder that never catches up, with [the same tiny packets](last-seeds.md). Of those 10,000 seeds, one other failed, [by the check's error](bugs/check_keeps_write_that_only_undone_copy_got.md).
-- At `91cf2b43`, seed 990003169 (a holder never catches up) and `--mixed --unique` 990004857 (a block keeps losing) fail too. Neither was traced.
+- At `91cf2b43`, `--mixed --unique` 990004857 (a block keeps losing) fails. It was not traced.
 - Among 100 ports, [a port whose machine was starved](pushed-to-the-limits.md#faults-at-peak) sent four times its usual packets while three others were cut off, and lost its quorum. They were not counted by kind; searches for detours are the guess.
 - Among 100 ports, [compacting took 6 cores at 50 transactions a second](full-size-again.md#what-stands-in-the-way), minutes after the load. What starts it is not known.
   Its nodes then logged that too few can vote, and advised starting the others, which had never stopped.

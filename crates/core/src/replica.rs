@@ -341,8 +341,12 @@ mod tests {
             progress: tidemark_wire::stream::ReseedProgress {
                 term: Default::default(),
                 base: Default::default(),
+                begun_at: None,
                 chunk: Default::default(),
             },
+            bookmark: None,
+            resumes: None,
+            sent: None,
             items: Vec::new(),
             end: None,
             schema: Default::default(),

@@ -41,6 +41,11 @@ impl Simulation {
         Ok(report.expect("it has finished"))
     }
 
+    /// Asks the leader of `site`, if it has one, and does not wait.
+    pub fn start_check(&mut self, site: SiteId, request: CheckRequest) -> Result<(), Violation> {
+        self.leader(site).map_or(Ok(()), |leader| self.perform(leader, Task::Input(Input::Check(request))))
+    }
+
     /// The rows that a node's store has at a position, whether or not the node would serve them.
     pub fn stored_rows(&self, node: NodeId, fragment: Fragment, at: Position) -> Vec<(Bytes, Version)> {
         let mut rows = Vec::new();

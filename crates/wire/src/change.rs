@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, LayoutId, OwnerId, Placement, PlanSpec, Position, Sequence, SiteId, Stage, Survivor, TableId, Tick,
-    adapter,
+    Fragment, LayoutId, Moment, OwnerId, Placement, PlanSpec, Position, Sequence, SiteId, Stage, Survivor, TableId,
+    Tick, adapter,
 };
+use tidemark_consensus::Term;
 
+use crate::bookmark::Bookmark;
 use crate::piece::{COUNT_MAX, StageId};
 use crate::schema::ChangeNumber;
 use crate::stream::{FeedEnd, Item, ReseedProgress, StreamNumber, Write};
@@ -124,6 +126,9 @@ pub struct PlacementReport {
     /// With the ends of the sealed sites' streams alone. `None` while it is taking a step.
     #[n(13)]
     pub survivor: Option<Survivor>,
+    /// What came with the chunk that `filled` or `feeds` names.
+    #[n(14)]
+    pub bookmark: Option<Box<Bookmark>>,
 }
 
 /// How much an heir has of the change feeds of the site that hands over to it.
@@ -189,6 +194,14 @@ pub struct FillChunk {
     /// Whether the items are the next updates of a lost site's stream, which the holder has missed.
     #[cbor(n(8), default)]
     pub is_missed: bool,
+    #[n(9)]
+    pub bookmark: Option<Box<Bookmark>>,
+    /// As in a [`ReseedChunk`](crate::stream::ReseedChunk).
+    #[n(10)]
+    pub resumes: Option<Box<ReseedProgress>>,
+    /// Likewise.
+    #[n(11)]
+    pub sent: Option<(Term, Moment)>,
 }
 
 /// What a chunk does to a copy of a lost site's rows that is being replaced.

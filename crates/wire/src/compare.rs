@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Position, Span, TableId, adapter};
+use tidemark_base::{Fragment, NodeId, Position, SiteId, Span, TableId, adapter};
 
 use crate::change::Step;
 use crate::piece::COUNT_MAX;
@@ -61,28 +61,57 @@ pub struct Standing {
     /// Where the site's members differ, and no digest has a majority.
     #[n(1)]
     pub disputed: Vec<Fragment>,
-    #[n(2)]
-    pub bookmark: Option<Box<Bookmark>>,
+    // The number 2 is spent.
     /// The time since a pass began in which all the members agreed on everything.
     #[n(3)]
     pub agreed_since: Option<Duration>,
+    #[n(4)]
+    pub bookmark: Option<Box<Bookmark>>,
 }
 
-/// How far the pass in the background has got, so that the next leader can go on with it.
+/// How far a pass has got, so that the next leader can go on with it.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Bookmark {
-    /// The step of the placement under which it began.
+    /// The id of the check, or `None` in the background.
     #[n(0)]
-    pub step: Option<Step>,
+    pub check: Option<u64>,
+    /// The step of the placement under which it began, and how many walks that gave it.
     #[n(1)]
-    pub walks_left: u32,
+    pub step: Option<Step>,
     #[n(2)]
-    pub place: WalkPlace,
-    /// What it has found so far.
+    pub walk_count: u32,
+    /// The walks that are under way, by number.
     #[n(3)]
-    pub disputed: Vec<Fragment>,
+    pub places: Vec<(u32, WalkPlace)>,
+    /// The first that has yet to begin. The others before it have ended.
     #[n(4)]
-    pub not_compared: Vec<String>,
+    pub next_walk: u32,
+    #[n(5)]
+    pub rows: u64,
+    #[n(6)]
+    pub ranges: u64,
+    #[n(7)]
+    pub findings: Vec<(Fragment, Finding)>,
+}
+
+/// What keeps a range from showing that every copy is the same.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub enum Finding {
+    #[n(0)]
+    Outvoted(#[n(0)] NodeId),
+    #[n(1)]
+    Disputed,
+    #[n(2)]
+    Differs {
+        #[n(0)]
+        writer: SiteId,
+        #[n(1)]
+        at: Position,
+    },
+    #[n(3)]
+    MemberNotCompared(#[n(0)] NodeId),
+    #[n(4)]
+    WriterNotCompared(#[n(0)] SiteId),
 }
 
 /// Where the walk over one owner's rows stands.

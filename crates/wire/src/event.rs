@@ -275,9 +275,13 @@ impl Event {
         let other_bytes = match self {
             Self::Conclude { outcome: Outcome::Finished(finished), .. } => finished.answer.len(),
             Self::AnswerPart { part, .. } => part.len(),
-            Self::Reseed { chunk, .. } => chunk.fences.iter().flatten().map(Fence::bytes).sum(),
+            Self::Reseed { chunk, .. } => {
+                let of_fences = chunk.fences.iter().flatten().map(Fence::bytes);
+                of_fences.chain(chunk.bookmark.iter().map(|it| it.bytes())).sum()
+            }
             Self::Fill { chunk, replacement, .. } => {
-                chunk.feed.iter().map(|it| it.bytes()).chain(replacement.shelved.iter().map(Item::bytes)).sum()
+                let of_rows = chunk.feed.iter().map(|it| it.bytes()).chain(replacement.shelved.iter().map(Item::bytes));
+                of_rows.chain(chunk.bookmark.iter().map(|it| it.bytes())).sum()
             }
             Self::Schema(event) => event.bytes(),
             _ => 0,

@@ -3,6 +3,7 @@
 //! These types are the protocol's formats. Their methods only measure them, cut them down and check that they are well
 //! formed. What a node does about them is in `tidemark_core`, which this crate does not know.
 
+pub mod bookmark;
 pub mod change;
 pub mod client;
 pub mod compare;

@@ -259,6 +259,12 @@ pub struct Progress {
     /// What the writer has said of the record `accepted`.
     #[n(15)]
     pub idle: Option<Box<crate::stream::Idle>>,
+    /// What came with the chunk `reseed`.
+    #[n(16)]
+    pub bookmark: Option<Box<crate::bookmark::Bookmark>>,
+    /// When the latest chunk of a reseed or a fill was sent that the holder has dropped, and could take now.
+    #[n(17)]
+    pub chunk_gap: Option<Moment>,
 }
 
 /// How much of a site's stream a caller has. It is shown to a node that may not know the caller, and so takes no ping from it.

@@ -14,6 +14,7 @@ use tidemark_base::{
 };
 use tidemark_consensus::Term;
 
+use crate::bookmark::Bookmark;
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
 use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, PreparedRows, Promises, Sites};
 use crate::records::Records;
@@ -287,6 +288,14 @@ pub struct ReseedChunk {
     /// the versions of former writers.
     #[n(10)]
     pub whole_under: Option<u32>,
+    #[n(11)]
+    pub bookmark: Option<Box<Bookmark>>,
+    /// If it is the first of an attempt that goes on from a bookmark: the chunk which that came with.
+    #[n(12)]
+    pub resumes: Option<Box<ReseedProgress>>,
+    /// As in a [`Packet`]. It is not logged.
+    #[n(13)]
+    pub sent: Option<(Term, Moment)>,
 }
 
 /// All the rows that a writer has in a span at one position. It stands in for deletions that the writer has forgotten.
@@ -301,16 +310,29 @@ pub struct Roll {
     pub keys: Vec<minicbor::bytes::ByteVec>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct ReseedProgress {
-    /// With `base`, tells one reseed from another. A later one is greater.
+    /// With the next two, tells one attempt from another. A later one is greater.
     #[n(0)]
     pub term: Term,
     /// Where the stream stood when the reseed began.
     #[n(1)]
     pub base: StreamNumber,
+    /// On its leader's clock. From format 13.
+    #[n(3)]
+    pub begun_at: Option<Moment>,
     #[n(2)]
     pub chunk: u64,
+}
+
+impl ReseedProgress {
+    /// Whether a holder whose last chunk is `last` may take this one next. The first of an attempt says what it `resumes`, if anything.
+    pub fn follows(self, last: Option<Self>, resumes: Option<&Self>) -> bool {
+        match self.chunk.checked_sub(1) {
+            Some(chunk) => last == Some(Self { chunk, ..self }) && resumes.is_none(),
+            None => last < Some(self) && resumes.is_none_or(|&chunk| last == Some(chunk)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -541,6 +563,7 @@ impl ReseedChunk {
         let mut deleted = self.end.iter().flat_map(|end| end.deleted.iter().flatten());
         let mut former_feeds = self.end.iter().flat_map(|end| end.former_feeds.iter().flatten());
         self.items.iter().all(may_carry)
+            && self.resumes.as_ref().is_none_or(|chunk| chunk.base == self.progress.base)
             && former_feeds
                 .all(|&((fragment, ..), end)| end.count <= COUNT_MAX && placement.may_write(writer, fragment))
             && deleted.all(|&(fragment, number)| number <= COUNT_MAX && placement.may_write(writer, fragment))
@@ -625,9 +648,12 @@ mod tests {
             let chunk = ReseedChunk {
                 roll: None,
                 whole_under: None,
+                bookmark: None,
+                resumes: None,
+                sent: None,
                 fences: None,
                 stream_id: StreamId(0),
-                progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
+                progress: ReseedProgress { term: Term(1), base: StreamNumber(1), begun_at: None, chunk: 0 },
                 items: vec![Item::Update(Update::whole(position, writes))],
                 end: Some(ReseedEnd {
                     former_feeds: None,

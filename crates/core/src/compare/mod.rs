@@ -17,11 +17,13 @@
 //!
 //! A store that came as a snapshot has its source's faults. So until a pass has found all members to agree, those two outvote nobody.
 //!
-//! Apart from that and from kept copies nothing here is durable, and no transaction waits for any of it.
+//! Apart from that and from kept copies nothing here is durable, and no transaction waits for any of it. The leader tells the members how
+//! far a [`pass`] has got, and the next goes on from there.
 
 mod context;
 mod coordinator;
 mod digest;
+mod pass;
 mod report;
 mod responder;
 mod walk;
@@ -86,7 +88,7 @@ impl Comparison {
             CompareMessage::Outvoted(..) | CompareMessage::Standing(_) => {}
             CompareMessage::Answer { question, answer, copy_of } => {
                 if let Some(coordinator) = &mut self.coordinator {
-                    coordinator.handle_answer(node.now, from, question, (answer, copy_of));
+                    coordinator.handle_answer(node, from, question, (answer, copy_of));
                 }
             }
         }
@@ -103,9 +105,9 @@ impl Comparison {
     }
 
     /// Ignored unless this node leads, and no other check is running. The caller sees that in the status, and asks again.
-    pub fn start_check(&mut self, node: NodeState, request: CheckRequest) {
+    pub fn start_check(&mut self, node: NodeState, request: CheckRequest, effects: &mut Vec<Effect>) {
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.start_check(node, request);
+            coordinator.start_check(node, request, effects);
         }
     }
 

@@ -25,6 +25,9 @@ pub struct CheckReport {
     /// That of the request, or 0 for a pass in the background.
     pub id: u64,
     pub rows: u64,
+    /// How many stretches of rows and of change feeds it has been through.
+    #[serde(default)]
+    pub ranges: u64,
     pub mismatches: BTreeSet<Mismatch>,
     /// The members, and the other sites, with which some range could not be compared.
     pub not_compared: BTreeSet<String>,

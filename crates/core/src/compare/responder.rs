@@ -7,13 +7,14 @@ use tidemark_base::{Fragment, Keys, LayoutId, Moment, NodeId, Position};
 use tidemark_wire::compare::{Answer, CompareMessage, Question, Verdict};
 
 use super::digest::{DigestJob, DigestResult, Task};
+use super::pass::SHARES_MAX;
 use super::report::{ComparisonStatus, Mismatch, MismatchKind};
 use super::{Effect, NodeState};
 use crate::rules::Read;
 use crate::{DiskError, View};
 
-/// Waiting and running together. Each holder of this site's rows asks one question at a time for each owner, or a few about a long feed.
-const TASKS_MAX: usize = 256;
+/// Waiting and running together, in whole steps. A holder of this site's rows asks about a few at a time, in all.
+const STEPS_MAX: u64 = 256;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -21,7 +22,8 @@ pub(super) struct Responder {
     /// For this node's copy to become complete through the question's position, each until a deadline.
     waiting: Vec<(Task, Moment)>,
     recheck_at: Moment,
-    jobs_running: usize,
+    /// The sum of the [`weight`] of those and of the jobs that are running.
+    load: u64,
     rows_read: u64,
     times_outvoted: u64,
     last_outvoted: Option<Mismatch>,
@@ -43,7 +45,7 @@ impl Responder {
             && holds(asker.site)
             && question.span.end <= question.fragment().span().end;
         let task = Task { asker, question, verdict };
-        if is_valid && self.waiting.len() + self.jobs_running < TASKS_MAX {
+        if is_valid && self.load < STEPS_MAX * u64::from(SHARES_MAX) {
             let patience = node.context().tuning.timeouts.wait_max + node.context().plan.lag(node.id.site);
             self.try_to_start(node, task, node.now + patience, effects);
         } else {
@@ -57,7 +59,7 @@ impl Responder {
         DigestResult { task, view, answer }: DigestResult,
         effects: &mut Vec<Effect>,
     ) -> Result<(), DiskError> {
-        self.jobs_running -= 1;
+        self.load -= weight(node, &task);
         // What was read from a store that has been replaced since says nothing about this node.
         if !node.is_serving || !Arc::ptr_eq(&view.readers, &node.view.readers) {
             reply(node, task, Answer::Unavailable, effects);
@@ -87,6 +89,7 @@ impl Responder {
     pub fn poll(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
         if node.now >= self.wake_at() {
             for (task, deadline) in std::mem::take(&mut self.waiting) {
+                self.load -= weight(node, &task);
                 self.try_to_start(node, task, deadline, effects);
             }
         }
@@ -110,12 +113,13 @@ impl Responder {
         // The catalog's versions are never collected, so any pin will do.
         let pinned = if task.question.fragment().is_catalog() { view.frontier.present() } else { at };
         if is_ready && let Some(pin) = view.readers.pin(pinned) {
-            self.jobs_running += 1;
+            self.load += weight(node, &task);
             effects.push(Effect::Digest(DigestJob { task, view: view.clone(), pin }));
         } else if !is_ready && node.is_serving && node.now < deadline {
             if self.waiting.is_empty() {
                 self.recheck_at = node.now + RECHECK_INTERVAL;
             }
+            self.load += weight(node, &task);
             self.waiting.push((task, deadline));
         } else {
             reply(node, task, Answer::Unavailable, effects);
@@ -129,6 +133,12 @@ impl Responder {
         self.times_outvoted += 1;
         self.last_outvoted = Some(mismatch);
     }
+}
+
+/// In shares of a step.
+fn weight(node: NodeState, task: &Task) -> u64 {
+    let share = (node.context().tuning.upkeep.compare_step_rows / SHARES_MAX).max(1);
+    task.question.rows_max.div_ceil(share).min(SHARES_MAX).into()
 }
 
 /// From which position on this node is sure to have every row of `fragment` that has not been deleted.

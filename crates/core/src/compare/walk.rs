@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
-use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question, Verdict, WalkPlace};
+use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, SiteId, Span, Stage, TableId};
+use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Finding, Question, Verdict, WalkPlace};
 
 use super::digest::{BYTES_PER_ROW, is_full};
 use super::report::table_name;
@@ -34,6 +34,8 @@ const FEED_PATIENCE_GROWTH: u32 = 4;
 const ROUNDS_AHEAD_MAX: usize = 3;
 
 pub(super) struct Walk {
+    /// Its place among [`Walk::all`].
+    pub number: u32,
     owner: OwnerId,
     /// The other site whose rows this site's are compared with, if there is one.
     pub writer: Option<SiteId>,
@@ -76,14 +78,6 @@ pub(super) struct RoundOutcome {
     pub findings: Vec<(Fragment, Finding)>,
 }
 
-pub(super) enum Finding {
-    Outvoted(NodeId),
-    Disputed,
-    Differs { writer: SiteId, at: Position },
-    MemberNotCompared(NodeId),
-    WriterNotCompared(SiteId),
-}
-
 impl Walk {
     /// A walk for each owner of which `site` holds anything. The schema and the request ids are compared only among the members.
     pub fn all(context: &Context, is_home: impl Fn(OwnerId) -> bool) -> Vec<Self> {
@@ -113,6 +107,7 @@ impl Walk {
             }
         }
         walks.extend(layouts.into_iter().map(|(owner, layouts)| Self::new(owner, writer(owner), layouts)));
+        walks.iter_mut().zip(0..).for_each(|(walk, number)| walk.number = number);
         walks
     }
 
@@ -121,6 +116,7 @@ impl Walk {
         let kinds = layouts_left.iter().copied().filter(|&layout| layout == layout.unless_named()).collect();
         let unresponsive = BTreeSet::new();
         let mut walk = Self {
+            number: 0,
             owner,
             writer,
             span: None,
@@ -179,18 +175,25 @@ impl Walk {
         self.due_at
     }
 
-    pub fn ask(&mut self, node: NodeState, ids: &mut QuestionIds, is_check: bool, effects: &mut Vec<Effect>) {
+    pub fn ask(
+        &mut self,
+        node: NodeState,
+        ids: &mut QuestionIds,
+        (rows_max, is_check): (u32, bool),
+        effects: &mut Vec<Effect>,
+    ) {
         let after_seq = |feed: Option<FeedRange>| feed.map(|feed| feed.after_seq);
         let is_next = |round: &Round| after_seq(round.question.feed) == after_seq(self.feed);
         if self.tries > 0 || !self.rounds_ahead.front().is_some_and(is_next) {
             self.rounds_ahead.clear();
         }
         let round = self.rounds_ahead.pop_front();
-        let round = round.unwrap_or_else(|| self.begin_round(node, ids.next(), self.feed, effects));
+        let round = round.unwrap_or_else(|| self.begin_round(node, ids.next(), (rows_max, self.feed), effects));
         if let Some(feed) = self.feed.filter(|_| is_check && self.is_feed_regular && self.tries == 0) {
             for count in self.rounds_ahead.len() + 1..=ROUNDS_AHEAD_MAX {
                 let after_seq = feed.after_seq + count as u64 * u64::from(round.question.rows_max);
-                let ahead = self.begin_round(node, ids.next(), Some(FeedRange { after_seq, ..feed }), effects);
+                let range = (round.question.rows_max, Some(FeedRange { after_seq, ..feed }));
+                let ahead = self.begin_round(node, ids.next(), range, effects);
                 self.rounds_ahead.push_back(ahead);
             }
         }
@@ -198,7 +201,13 @@ impl Walk {
         self.round = Some(round);
     }
 
-    fn begin_round(&self, node: NodeState, id: u64, feed: Option<FeedRange>, effects: &mut Vec<Effect>) -> Round {
+    fn begin_round(
+        &self,
+        node: NodeState,
+        id: u64,
+        (rows_max, feed): (u32, Option<FeedRange>),
+        effects: &mut Vec<Effect>,
+    ) -> Round {
         let (context, view) = (node.context(), node.view);
         let span = self.span.clone().expect("a walk that has ended asks nothing");
         let fragment = span.fragment();
@@ -209,7 +218,6 @@ impl Walk {
         // While a member replays its log, its store may have later changes of the catalog than it knows of.
         let at = if fragment.is_catalog() { view.frontier.changes.last_position() } else { at };
         let schema = view.frontier.changes.adopted;
-        let rows_max = context.tuning.upkeep.compare_step_rows;
         let feed = feed.map(|feed| FeedRange { through: feed.through.min(at), ..feed });
         let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max, schema, feed };
 
@@ -227,6 +235,26 @@ impl Walk {
             answers,
             copies: BTreeMap::new(),
             timeout_at: node.now + 2 * patience * context.tuning.timeouts.wait_max + lag + round_trip,
+        }
+    }
+
+    pub fn awaits(&self, from: NodeId, question: u64) -> bool {
+        let mut rounds = self.round.iter().chain(&self.rounds_ahead);
+        rounds.any(|round| round.question.id == question && round.answers.get(&from) == Some(&None))
+    }
+
+    /// `from` has just answered `question`. The questions that were put to it later may have been queuing behind that.
+    pub fn wait_for_queue(&mut self, from: NodeId, question: u64, until: Moment) {
+        for round in self.round.iter_mut().chain(&mut self.rounds_ahead) {
+            let is_later = round.question.id.wrapping_sub(question).cast_signed() > 0;
+            if is_later && round.timeout_at < until && round.answers.get(&from) == Some(&None) {
+                round.timeout_at = until;
+            }
+        }
+        if let Some(round) = self.round.as_ref().filter(|round| round.timeout_at == until)
+            && !round.is_answered(&self.unresponsive)
+        {
+            self.due_at = until;
         }
     }
 
@@ -427,7 +455,7 @@ impl Round {
     }
 }
 
-fn is_informative(answer: &Answer) -> bool {
+pub(super) fn is_informative(answer: &Answer) -> bool {
     matches!(answer, Answer::Digest { .. } | Answer::Feed(_) | Answer::FeedGone(_))
 }
 

@@ -19,7 +19,7 @@ use tidemark_base::{Appointment, Format, Fragment, LayoutId, Moment, OwnerId, Po
 use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
-use tidemark_wire::stream::{Notice, ReseedProgress};
+use tidemark_wire::stream::Notice;
 
 use super::control::change::fill::Fills;
 use super::control::change::readiness::Readiness;
@@ -67,15 +67,17 @@ impl Leader {
                 (fill.last_chunk, is_filling && !fill.is_over() && chunk.refill_in.is_none())
             }
         };
-        let follows_on = match progress.chunk.checked_sub(1) {
-            Some(chunk) => last_chunk == Some(ReseedProgress { chunk, ..progress }),
-            None => last_chunk < Some(progress) && !fill.is_unshelving(),
-        };
-        let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
+        let follows_on = progress.follows(last_chunk, chunk.resumes.as_deref())
+            && !(progress.chunk == 0 && fill.is_unshelving())
+            && self.knows_format_of(progress, chunk.bookmark.is_some() || chunk.resumes.is_some());
         let is_due = is_due && !self.lacks_schema(chunk.schema);
         let must_drop = self.must_drop(host, &chunk.items) || !chunk.feed.is_empty() && self.takes_nothing(host);
         let is_full = progress.chunk > 0 && self.has_no_room_for(source, crate::site::Carrier::Fill, &chunk.items);
-        if is_due && follows_on && is_genuine() && !must_drop && !is_full {
+        let sent = chunk.sent.take();
+        let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
+        if is_due && self.is_chunk_gap(host, (progress, follows_on), last_chunk, &chunk.items) && is_genuine() {
+            self.contacts.note_chunk_gap(host.now, source, sent);
+        } else if is_due && follows_on && is_genuine() && !must_drop && !is_full {
             let replacement = Box::new(self.set_aside(host, source, &mut chunk));
             self.pending.record(Event::Fill { source, chunk, replacement });
         }
@@ -95,7 +97,7 @@ impl Leader {
     pub(super) fn hear_placement(&mut self, host: &Host, from: SiteId, report: &PlacementReport) {
         self.driver.hear(from, report.clone());
         self.readiness.hear(from, report, host.replica);
-        self.fills.hear(self.term, from, report, host.replica);
+        self.fills.hear(host, self.term, from, report);
     }
 
     /// Whether a step has been proposed that the store does not have yet.

@@ -86,6 +86,7 @@ struct Contact {
     has_late_lane: bool,
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
+    chunk_gap: Option<(Term, Moment)>,
     relayed: (Term, Moment),
     distrusts_relays: bool,
     /// See [`Contacts::take_in_order`].

@@ -7,7 +7,7 @@ mod patience;
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Fragment, Lane, SiteId, Stage};
+use tidemark_base::{Format, Fragment, Lane, SiteId, Stage};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::Body;
 use tidemark_wire::promises::{FenceKind, Sites};
@@ -93,13 +93,17 @@ impl Leader {
     pub fn handle_reseed(&mut self, host: &mut Host, writer: SiteId, mut chunk: ReseedChunk) -> Result<(), DiskError> {
         let (placement, inbox, progress) =
             (self.context.placement(), self.pending.frontier.inbox(writer), chunk.progress);
-        let follows_on = match progress.chunk.checked_sub(1) {
-            Some(chunk) => inbox.reseed == Some(ReseedProgress { chunk, ..progress }),
-            None => inbox.reseed < Some(progress),
-        };
+        let follows_on = progress.follows(inbox.reseed, chunk.resumes.as_deref())
+            && (chunk.resumes.is_none() || inbox.bookmark.is_some())
+            && self.knows_format_of(progress, chunk.bookmark.is_some() || chunk.resumes.is_some());
         let is_genuine = inbox.stream_id.is_none_or(|stream_id| stream_id == chunk.stream_id)
             && placement.has_site(writer)
             && chunk.is_from(writer, placement);
+        let sent = chunk.sent.take();
+        if is_genuine && self.is_chunk_gap(host, (progress, follows_on), inbox.reseed, &chunk.items) {
+            self.contacts.note_chunk_gap(host.now, writer, sent);
+            return Ok(());
+        }
         if self.recognition.is_waiting()
             || !follows_on
             || !is_genuine
@@ -128,7 +132,7 @@ impl Leader {
             // The chunk stays unconfirmed, so it comes again.
             if let Some(next) = next {
                 self.half_struck.insert(writer, (progress, next));
-                chunk.progress.chunk -= 1;
+                (chunk.progress.chunk, chunk.bookmark) = (progress.chunk - 1, inbox.bookmark.clone());
             }
         }
         // The writer's stream has brought neither what others committed, nor what is older than the copy.
@@ -166,6 +170,26 @@ impl Leader {
             self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, writer));
         }
         Ok(())
+    }
+
+    /// Whether a chunk cannot be taken only because one before it is missing, or because the log is too busy just now. Its writer
+    /// is told, since it would otherwise wait for a second after each backlog's worth, and might never get ahead of its own writes.
+    pub(super) fn is_chunk_gap(
+        &self,
+        host: &Host,
+        (progress, follows_on): (ReseedProgress, bool),
+        last: Option<ReseedProgress>,
+        items: &[Item],
+    ) -> bool {
+        match follows_on {
+            true => !items.is_empty() && self.takes_nothing(host),
+            false => progress.chunk > 0 && last < Some(progress),
+        }
+    }
+
+    /// Whether every member could apply a chunk with this number.
+    pub(super) fn knows_format_of(&self, progress: ReseedProgress, has_bookmark: bool) -> bool {
+        progress.begun_at.is_none() && !has_bookmark || self.format() >= Format::THIRTEEN
     }
 
     /// Whether rows that were written under this change of the schema must wait until it has come. They will be sent again.

@@ -29,7 +29,7 @@ impl Node {
     }
 
     pub(super) fn start_check(&mut self, now: Moment, request: CheckRequest) -> Result<(), DiskError> {
-        self.with_comparison(now, |comparison, node, _| comparison.start_check(node, request))
+        self.with_comparison(now, |comparison, node, effects| comparison.start_check(node, request, effects))
     }
 
     pub(super) fn comparison_status(&self, now: Moment) -> ComparisonStatus {

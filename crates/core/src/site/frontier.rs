@@ -439,7 +439,9 @@ impl Frontier {
             // A disk from amid the change may have part of a fill, and a group's other members may send theirs.
             let unfilled =
                 adoption.unfilled.iter().flatten().filter(|it| !was_changing && next.writers(it.1) == [writer]);
-            self.inboxes.get_mut(writer).lost_rows.get_or_insert_default().unfilled.extend(unfilled);
+            let inbox = self.inboxes.get_mut(writer);
+            inbox.lost_rows.get_or_insert_default().unfilled.extend(unfilled);
+            inbox.bookmark = None;
         }
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
@@ -636,7 +638,7 @@ impl Frontier {
         let (site, present) = (self.site, self.present());
         let inbox = self.inboxes.get_mut(writer);
         inbox.stream_id = Some(chunk.stream_id);
-        inbox.reseed = Some(chunk.progress);
+        (inbox.reseed, inbox.bookmark) = (Some(chunk.progress), chunk.bookmark.clone());
         inbox.reseed_chunks += 1;
         inbox.lost_rows.iter_mut().filter(|_| !chunk.items.is_empty()).for_each(|lost| lost.unfilled.clear());
         for item in &chunk.items {

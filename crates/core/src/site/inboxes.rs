@@ -10,6 +10,7 @@ use tidemark_base::{
     SiteId, Stage, StreamEnd, adapter,
 };
 use tidemark_consensus::Term;
+use tidemark_wire::bookmark::Bookmark;
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
 use tidemark_wire::stream::{Idle, ReseedProgress, Stamp, StreamId, StreamNumber, Tenure, Update};
@@ -64,6 +65,9 @@ pub(crate) struct Inbox {
     /// The last chunk of a reseed that is under way.
     #[n(6)]
     pub reseed: Option<ReseedProgress>,
+    /// What came with it, for as long as the reseed could go on from there.
+    #[n(52)]
+    pub bookmark: Option<Box<Bookmark>>,
     /// The fences that its chunks have brought so far.
     #[n(7)]
     pub reseed_fences: Option<Vec<Fence>>,
@@ -137,6 +141,8 @@ static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
 
 impl Inbox {
     pub(super) fn receive_through(&mut self, through: StreamNumber, tenure: Option<Tenure>, stamp: Option<Stamp>) {
+        // The reseed has become needless, and its pieces are discarded.
+        self.bookmark.take_if(|_| self.reseed.is_none_or(|chunk| chunk.base <= through));
         // What this site logs in the writer's name has neither, and must not erase the stamp of a reseed.
         let says_more = self.tenure.is_none() && (tenure.is_some() || stamp.is_some());
         if through > self.received || through == self.received && says_more {
@@ -243,7 +249,7 @@ impl Inbox {
         if let Some(LostRows { unfilled, at_removal }) = self.lost_rows.as_deref_mut() {
             at_removal.get_or_insert_with(|| loss.map(|loss| PartSet::of(loss, unfilled)).unwrap_or_default());
         }
-        self.reseed_fences = None;
+        (self.reseed_fences, self.bookmark) = (None, None);
     }
 
     /// If `at` is in a gap that a reseed left, the last position before the gap.

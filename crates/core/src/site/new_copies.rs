@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Stage, TableId, Tick};
+use tidemark_wire::bookmark::Bookmark;
 use tidemark_wire::change::{Adoption, FillChunk, InheritedFeeds, Refill, Step};
 use tidemark_wire::stream::{Item, ReseedProgress, StreamNumber};
 
@@ -36,6 +37,9 @@ pub(crate) struct NewCopies {
     /// If the present change is a gathering that has left the copies here as they were: the tables that had rows at `Clear`.
     #[n(7)]
     pub tables_kept: Option<Vec<TableId>>,
+    /// By source: what came with the last chunk of its fill or refill.
+    #[n(8)]
+    bookmarks: Option<BTreeMap<SiteId, Box<Bookmark>>>,
 }
 
 /// An heir that is reseeded more often than this may never have the feeds while its predecessor writes. It gets them at `Fence`.
@@ -77,6 +81,10 @@ impl Fill {
 impl NewCopies {
     pub fn fill_from(&self, source: SiteId) -> Fill {
         self.fills.get(&source).copied().unwrap_or_default()
+    }
+
+    pub fn bookmark_from(&self, source: SiteId) -> Option<Box<Bookmark>> {
+        self.bookmarks.as_ref()?.get(&source).cloned()
     }
 
     /// `None` unless `source` is handing over to this site.
@@ -158,14 +166,18 @@ impl NewCopies {
     }
 
     pub(super) fn note_chunk(&mut self, source: SiteId, chunk: &FillChunk, shelved: &[Item]) {
+        match chunk.bookmark.clone().filter(|_| chunk.is_feed_due) {
+            Some(bookmark) => drop(self.bookmarks.get_or_insert_default().insert(source, bookmark)),
+            None => self.bookmarks.iter_mut().for_each(|bookmarks| drop(bookmarks.remove(&source))),
+        }
         if chunk.refill_in.is_some() {
             let Some(refill) = self.refill else { return };
             self.refill = chunk.is_feed_due.then_some(Refill { last_chunk: Some(chunk.progress), ..refill });
             return;
         }
         let fill = self.fills.entry(source).or_default();
-        let earlier_rows = if chunk.progress.chunk == 0 { 0 } else { fill.rows };
-        let mut shelf = if chunk.progress.chunk == 0 { Shelf::default() } else { fill.shelf };
+        let is_anew = chunk.progress.chunk == 0 && chunk.resumes.is_none();
+        let (earlier_rows, mut shelf) = if is_anew { Default::default() } else { (fill.rows, fill.shelf) };
         shelf.put += u64::from(!shelved.is_empty());
         let rows = chunk.items.iter().chain(shelved).filter(|item| matches!(item, Item::Update(_))).count() as u64;
         let exact_from = chunk.end.as_ref().map_or(Tick(0), |end| end.exact_from).max(fill.exact_from);
@@ -209,7 +221,7 @@ impl NewCopies {
         }
         if step.stage < Stage::Fill {
             self.fills.clear();
-            (self.refill, self.refill_count) = (None, 0);
+            (self.refill, self.refill_count, self.bookmarks) = (None, 0, None);
         }
         self.refill.iter_mut().for_each(|refill| refill.last_chunk = None);
         self.predecessor = next.predecessor_of(site);

@@ -158,7 +158,12 @@ impl Stages {
                 }
             }
             Event::Reseed { writer, chunk, .. } => {
-                if chunk.progress.chunk == 0 {
+                if chunk.resumes.is_some() {
+                    // The stream goes on at the next item, but a long value comes again from its start.
+                    let open = self.reseeded.get_mut(writer).map(|(_, open)| open);
+                    changes
+                        .extend(open.and_then(|it| it.remove(&StageId::RESEEDED_VERSION)).map(StageChange::Discarded));
+                } else if chunk.progress.chunk == 0 {
                     changes.extend(self.reseeded.remove(writer).into_iter().flat_map(|(_, open)| discard(open)));
                 }
                 chunk

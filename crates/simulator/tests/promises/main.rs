@@ -31,6 +31,7 @@ mod reseeds;
 mod resending;
 mod restart_rule;
 mod restarts;
+mod resuming;
 mod retirements;
 mod schema_changes;
 mod settling;

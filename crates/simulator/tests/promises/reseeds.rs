@@ -30,6 +30,15 @@ fn a_reseed_ends_although_the_stream_is_trimmed_while_its_window_is_full() -> Sc
     reseed_while_writing(mix)
 }
 
+#[test]
+fn a_reseed_ends_although_its_window_is_more_than_its_holders_log_takes_at_once() -> Script {
+    let mut mix = mix();
+    // In the log, a chunk this small takes twice its size.
+    let sizes = &mut mix.tuning.sizes;
+    (sizes.stream_bytes_max, sizes.packet_bytes, sizes.entry_bytes, sizes.backlog_bytes_max) = (500, 200, 300, 4000);
+    reseed_while_writing(mix)
+}
+
 /// Its new leader goes by a plan with no relays, and so gives no key for them. The stream then takes another way, and goes back.
 #[test]
 fn a_holder_that_returns_with_a_new_leader_skips_no_record_that_was_trimmed_meanwhile() -> Script {

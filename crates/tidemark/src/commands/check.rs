@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a site may go without a leader that works on the check.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
-/// Each new leader starts from the beginning.
+/// How many leaders in a row may fail to get any further.
 const LEADERS_MAX: usize = 5;
 
 #[derive(clap::Args)]
@@ -91,6 +91,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 async fn check_site(site: &str, members: Vec<Member>, request: CheckRequest) -> Findings {
     let (mut findings, mut times_outvoted, mut terms) = (Findings::default(), BTreeMap::new(), BTreeSet::new());
     let (mut worked_at, mut reported_at) = (Instant::now(), Instant::now());
+    let mut ranges_max = 0;
     while worked_at.elapsed() < LEADER_TIMEOUT && terms.len() <= LEADERS_MAX {
         let statuses = ask_each(&members, async |member| member.admin.status().await.ok()).await;
         let statuses: Vec<NodeStatus> = statuses.into_iter().flatten().collect();
@@ -111,6 +112,9 @@ async fn check_site(site: &str, members: Vec<Member>, request: CheckRequest) -> 
             } else if let Some(running) = &comparison.running_check {
                 // It may be somebody else's, which this one waits for.
                 worked_at = Instant::now();
+                if running.id == request.id && running.ranges > ranges_max {
+                    (ranges_max, terms) = (running.ranges, BTreeSet::new());
+                }
                 findings.mismatches.extend(running.mismatches.iter().cloned());
                 if reported_at.elapsed() >= PROGRESS_INTERVAL {
                     reported_at = Instant::now();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidemark_base::{Fragment, Moment, SiteId};
 use tidemark_wire::change::{FillChunk, Replacement};
 use tidemark_wire::event::Event;
+use tidemark_wire::piece::StageId;
 use tidemark_wire::stream::{Item, Update};
 
 use crate::DiskError;
@@ -29,10 +30,14 @@ impl Leader {
             chunk.items.retain(|item| !is_done && matches!(item, Item::Update(update) if is_new(update)));
             return Replacement::default();
         }
-        let shelved = chunk.take_rows();
-        // A new leader of the source sends everything again, if only the feeds are due.
+        let mut shelved = chunk.take_rows();
+        // A source that has to begin anew sends everything again, if only the feeds are due.
         if is_done {
             return Replacement::default();
+        }
+        if chunk.resumes.is_some() {
+            // The shelf may end in the first pieces of a long value, which comes again from its start.
+            shelved.insert(0, Item::Discard { stage: StageId::RESEEDED_VERSION, fragments: Vec::new() });
         }
         let mut cleared = BTreeSet::new();
         if let Some(end) = &chunk.end {

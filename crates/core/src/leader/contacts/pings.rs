@@ -60,6 +60,13 @@ impl Contacts {
         contact.gap = contact.gap.max(sent);
     }
 
+    /// The same for a chunk of a reseed or a fill.
+    pub fn note_chunk_gap(&mut self, now: Moment, writer: SiteId, sent: Option<(Term, Moment)>) {
+        self.hurry(now, writer);
+        let contact = self.contact(writer);
+        contact.chunk_gap = contact.chunk_gap.max(sent);
+    }
+
     /// A packet is going to `site`'s leader in this poll. Another like it will follow after `next_in`, if that is known.
     pub fn note_packet(&mut self, now: Moment, site: SiteId, next_in: Option<Duration>) {
         let Some(contact) = self.sites.get_mut(&site).filter(|contact| contact.is_active(now)) else { return };
@@ -344,8 +351,10 @@ impl Contact {
             accepted: pending.inbox(site).received,
             visible_through: inbox.promises.marks.late.min(sight.through),
             reseed: inbox.reseed,
+            bookmark: inbox.bookmark.clone(),
             has_lost_rows: inbox.has_lost_rows().then_some(true),
             gap: for_leader(self.gap),
+            chunk_gap: self.chunk_gap.filter(|_| !host.is_congested && !host.is_disk_full).map(for_leader),
             relayed: for_leader(self.relayed),
             tenure: pending.inbox(site).tenure,
             stamp: pending.inbox(site).stamp,

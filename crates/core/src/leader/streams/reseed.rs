@@ -17,17 +17,24 @@
 //!
 //! A holder that has lost records which it had confirmed is sent all that this site has ever written, and then a [`roll`].
 //! See [`Lack`] for what it has inherited.
+//!
+//! A new leader goes on from the holder's last chunk, with the same base: see [`attempts`].
 
+mod attempts;
 mod roll;
 mod scan;
 mod window;
 
-use tidemark_base::{Fragment, Lane, Position, SiteId};
+use bytes::Bytes;
+use tidemark_base::{Fragment, Lane, Moment, Position, SiteId};
+use tidemark_wire::bookmark::{Bookmark, Job, Lack, ScanPlace};
 use tidemark_wire::message::Body;
 use tidemark_wire::piece::{Manifest, Packer, RowRef, StageId};
 use tidemark_wire::promises::Fence;
 use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, Roll, StreamNumber, Update, Write};
 
+use self::attempts::has_bookmarks;
+pub(in crate::leader) use self::attempts::{Attempts, bookmark};
 use self::roll::RollCall;
 pub(in crate::leader) use self::roll::strike_off;
 pub(in crate::leader) use self::scan::{Scan, StepSize, Whose};
@@ -38,25 +45,12 @@ use crate::leader::Host;
 use crate::leader::contacts::Contacts;
 use crate::replica::Replica;
 use crate::site::SiteState;
-use crate::{DiskError, LogIndex, Output, Term};
+use crate::{DiskError, LogIndex, Output};
 
 /// A holder that has many rows to strike off logs some under the number of the chunk before, and the first chunk would begin anew.
 pub(in crate::leader) const FIRST_ROLL: u64 = 2;
 
-/// What a holder may lack.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::leader) enum Lack {
-    /// What this site has committed from this position on.
-    Since(Position),
-    /// Any of what the stream has brought. It has gone back, but only to after the last change of placement.
-    Streamed,
-    /// Also what former writers and fills have brought. The holder cannot tell which of those versions it has had, and may have
-    /// collected a deletion that this site has yet to hear of. A change leaves no such deletion from before it.
-    Anything,
-}
-
 pub(in crate::leader) struct Reseed {
-    term: Term,
     holder: SiteId,
     lack: Lack,
     /// The entry that gives up this site's fences at the holder. The base must come after it.
@@ -65,18 +59,23 @@ pub(in crate::leader) struct Reseed {
     pass: Option<Pass>,
 }
 
-/// One try at the reseed, from one base.
+/// One attempt at the reseed.
 struct Pass {
+    lack: Lack,
     /// That of the next chunk.
     progress: ReseedProgress,
     /// The scan may begin once the store holds this entry, and the large updates that were being installed at it.
     base_entry: LogIndex,
     uninstalled: Vec<Position>,
     scan: Scan,
+    /// All that the scan found before this has been gathered. `None` while the pieces from before the base are.
+    scanned: Option<ScanPlace>,
+    /// When a step of the scan last closed a chunk that was not full, so that a long search for a few rows has bookmarks too.
+    marked_at: Moment,
     roll_call: Option<RollCall>,
-    whole_under: Option<u32>,
-    /// The stream has been read up to here.
+    /// The stream has been read up to here, and so many items of the next record.
     followed: StreamNumber,
+    items_followed: usize,
     /// How much of it has been read since the window last had room.
     overflow_bytes: usize,
     /// The last chunk that has something of the stream.
@@ -96,15 +95,13 @@ struct Gathered {
     bytes: usize,
 }
 
-impl Lack {
-    fn since(self) -> Position {
-        if let Self::Since(position) = self { position } else { Position::MIN }
-    }
+fn since(lack: Lack) -> Position {
+    if let Lack::Since(position) = lack { position } else { Position::MIN }
 }
 
 impl Reseed {
-    pub fn new(term: Term, holder: SiteId, lack: Lack, barrier: LogIndex) -> Self {
-        Self { term, holder, lack, barrier, pass: None }
+    pub fn new(holder: SiteId, lack: Lack, barrier: LogIndex) -> Self {
+        Self { holder, lack, barrier, pass: None }
     }
 
     pub fn is_done(&self, confirmed: StreamNumber) -> bool {
@@ -114,7 +111,7 @@ impl Reseed {
     /// A position before which a holder that has `confirmed` this much is known to have everything.
     pub fn complete_before(&self, confirmed: StreamNumber) -> Position {
         let end = self.pass.as_ref().and_then(|pass| pass.end).filter(|&(through, _)| confirmed >= through);
-        end.map_or(self.lack.since(), |(_, position)| position)
+        end.map_or(since(self.lack), |(_, position)| position)
     }
 
     pub fn note_progress(&mut self, progress: Option<ReseedProgress>) {
@@ -130,6 +127,7 @@ impl Reseed {
         host: &mut Host,
         contacts: &Contacts,
         recent: &Recent,
+        (attempts, gap): (&mut Attempts, Option<Moment>),
     ) -> Result<bool, DiskError> {
         let state = &host.replica.state;
         let cut = state.outbox.holders.get(&self.holder).and_then(|holder| holder.cut_short);
@@ -141,53 +139,113 @@ impl Reseed {
         }
         let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(host.now, self.holder));
         let Some(leader) = leader.filter(|_| host.replica.stored >= self.barrier) else { return Ok(false) };
-        let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.lack, state));
+        self.pass.take_if(|pass| attempts.has_failed(host, &pass.window, pass.progress));
+        if let Lack::Anything(number) = &mut self.lack {
+            *number = context.base_plan.placement.spec().number;
+        }
+        let pass = self.pass.get_or_insert_with(|| Pass::begin(context, host, self.holder, self.lack, attempts));
         if pass.is_window_open(context.tuning.sizes.in_flight_bytes_max) {
             pass.overflow_bytes = 0;
         }
         if pass.end.is_none() && pass.overflow_bytes < context.tuning.sizes.in_flight_bytes_max {
             pass.gather(context, host, self.holder, recent)?;
         }
+        pass.window.aim_at(host.now, leader, gap);
         let chunks =
             pass.window.take_due(host.now, contacts.round_trip(self.holder).unwrap_or_default(), &context.tuning);
-        host.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(chunk))));
+        let sent = Some((state.applied.term, host.now));
+        host.outputs
+            .extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(ReseedChunk { sent, ..chunk }))));
         Ok(pass.has_room_for_scan(context) || pass.window.can_send(host.now, &context.tuning))
     }
 }
 
 impl Pass {
-    fn new(context: &Context, term: Term, holder: SiteId, lack: Lack, state: &SiteState) -> Self {
+    fn begin(context: &Context, host: &Host, holder: SiteId, lack: Lack, attempts: &mut Attempts) -> Self {
+        let state = &host.replica.state;
+        let resumed = attempts.bookmark(state).and_then(|it| Self::resume(context, holder, lack, it, state));
+        #[cfg(debug_assertions)]
+        let resumed = resumed.filter(|_| !crate::Mistake::ReseedNeedsItsBase.is_planted());
+        let mut pass = resumed.unwrap_or_else(|| Self::new(context, lack, None, ScanPlace::start(), state));
+        (pass.progress, pass.marked_at) = (attempts.begin(host.now, pass.progress.base, state), host.now);
+        if pass.window.follows().is_none() {
+            pass.add_open_stages(context, holder, state);
+        } else {
+            tracing::info!(holder = context.name(holder), "going on with a reseed");
+        }
+        pass.scanned = Some(pass.scan.place());
+        pass
+    }
+
+    /// `None` unless the reseed that left `bookmark` brings all that is `due`, and the stream still has what that had yet to read.
+    fn resume(
+        context: &Context,
+        holder: SiteId,
+        due: Lack,
+        (chunk, bookmark): (ReseedProgress, &Bookmark),
+        state: &SiteState,
+    ) -> Option<Self> {
+        let Job::Reseed { lack, followed: (followed, items_followed), unlisted } = bookmark.job.clone() else {
+            return None;
+        };
+        let is_enough = match (lack, due) {
+            (Lack::Since(_), Lack::Since(_)) | (Lack::Streamed, Lack::Streamed) => true,
+            (Lack::Anything(number), Lack::Streamed | Lack::Anything(_)) => {
+                number == context.base_plan.placement.spec().number
+            }
+            _ => false,
+        };
+        let cut = state.outbox.holders.get(&holder).and_then(|holder| holder.cut_short);
+        let is_kept = (chunk.base..=state.outbox.last).contains(&followed)
+            && cut.is_none_or(|cut| cut.through <= followed)
+            && !state.outbox.has_gone_back(holder, followed);
+        let mut pass = Self::new(context, lack, Some(chunk), bookmark.scan.clone(), state);
+        (pass.followed, pass.items_followed) = (followed, items_followed);
+        pass.roll_call.iter_mut().for_each(|call| call.next = unlisted.clone());
+        (is_enough && is_kept).then_some(pass)
+    }
+
+    fn new(context: &Context, lack: Lack, resumes: Option<ReseedProgress>, from: ScanPlace, state: &SiteState) -> Self {
         let uninstalled = state.installs.updates().map(|update| update.position);
-        let mut pass = Self {
-            progress: ReseedProgress { term, base: state.outbox.last, chunk: 0 },
+        let whose = match lack {
+            Lack::Anything(_) => Whose::OwnAndInherited(context.site),
+            _ => Whose::Own(context.site),
+        };
+        Self {
+            lack,
+            progress: resumes.unwrap_or(ReseedProgress { base: state.outbox.last, ..ReseedProgress::default() }),
             base_entry: state.applied.index,
             uninstalled: uninstalled
                 .filter(|position| context.placement().is_committer(context.site, *position))
                 .collect(),
-            scan: match lack {
-                Lack::Anything => Scan::new(Whose::OwnAndInherited(context.site), Position::MIN),
-                _ => Scan::new(Whose::Own(context.site), lack.since()),
-            },
-            roll_call: (!matches!(lack, Lack::Since(_))).then(RollCall::default),
-            whole_under: (lack == Lack::Anything).then(|| context.base_plan.placement.spec().number),
+            scan: Scan::new(whose, since(lack), from),
+            scanned: None,
+            marked_at: Moment(0),
+            roll_call: (!matches!(lack, Lack::Since(_))).then(|| RollCall { next: Bytes::new() }),
             followed: state.outbox.last,
+            items_followed: 0,
             overflow_bytes: 0,
             streamed_in: None,
             gathered: Gathered::default(),
-            window: Window::default(),
+            window: Window::new(resumes),
             end: None,
-        };
+        }
+    }
+
+    fn whole_under(&self) -> Option<u32> {
+        if let Lack::Anything(number) = self.lack { Some(number) } else { None }
+    }
+
+    fn add_open_stages(&mut self, context: &Context, holder: SiteId, state: &SiteState) {
         #[cfg(debug_assertions)]
         if crate::Mistake::ReseedOverlooksLargeUpdates.is_planted() {
-            pass.uninstalled.clear();
-            return pass;
+            return self.uninstalled.clear();
         }
         for (stage, open) in state.stages.of(context.site) {
             for item in open.pieces.iter().map(|piece| Item::Piece { stage, piece: piece.clone() }) {
-                pass.add_part(context, &item, holder, state);
+                self.add_part(context, &item, holder, state);
             }
         }
-        pass
     }
 
     fn may_scan(&self, context: &Context, replica: &Replica) -> bool {
@@ -209,26 +267,44 @@ impl Pass {
         self.end.is_none() && self.window.bytes() < bytes_max
     }
 
-    /// Reads the stream first, since it does not wait.
-    fn gather(&mut self, context: &Context, host: &Host, holder: SiteId, recent: &Recent) -> Result<(), DiskError> {
+    fn follow_stream(
+        &mut self,
+        context: &Context,
+        host: &Host,
+        holder: SiteId,
+        recent: &Recent,
+    ) -> Result<(), DiskError> {
         let (state, store) = (&host.replica.state, &*host.replica.view.store);
         let chunk_bytes = context.tuning.sizes.packet_bytes;
         // Records that are gone were not for this holder, or the pass would have been given up.
-        self.followed = self.followed.max(state.outbox.trimmed);
+        if self.followed < state.outbox.trimmed {
+            (self.followed, self.items_followed) = (state.outbox.trimmed, 0);
+        }
         for record in recent.read(store, self.followed, state.outbox.last, 2 * chunk_bytes)?.iter() {
-            self.followed = record.number;
             if !self.is_window_open(context.tuning.sizes.in_flight_bytes_max) {
                 self.overflow_bytes += record.bytes();
             }
             #[cfg(debug_assertions)]
             if crate::Mistake::ReseedSkipsStream.is_planted() {
-                continue;
+                self.items_followed = record.items.len();
             }
-            // Notices are left out: the end of a reseed says what they came to, and the holder asks again for its fences.
-            for item in record.items.iter().filter(|item| !matches!(item, Item::Notice { .. })) {
-                self.add_part(context, item, holder, state);
+            for item in record.items.iter().skip(self.items_followed) {
+                self.items_followed += 1;
+                // Notices are left out: the end of a reseed says what they came to, and the holder asks again for its fences.
+                if !matches!(item, Item::Notice { .. }) {
+                    self.add_part(context, item, holder, state);
+                }
             }
+            (self.followed, self.items_followed) = (record.number, 0);
         }
+        Ok(())
+    }
+
+    /// Reads the stream first, since it does not wait.
+    fn gather(&mut self, context: &Context, host: &Host, holder: SiteId, recent: &Recent) -> Result<(), DiskError> {
+        let (state, store) = (&host.replica.state, &*host.replica.view.store);
+        let chunk_bytes = context.tuning.sizes.packet_bytes;
+        self.follow_stream(context, host, holder, recent)?;
         if !self.may_scan(context, host.replica) {
             return Ok(());
         }
@@ -242,7 +318,13 @@ impl Pass {
                 self.add(item, state, chunk_bytes);
             }
         }
-        if let Some(call) = self.roll_call.as_mut().filter(|_| self.scan.is_finished())
+        self.scanned = Some(self.scan.place());
+        if !self.scan.is_finished() {
+            if has_bookmarks(state) && host.now.since(self.marked_at) >= 2 * context.tuning.timeouts.heartbeat {
+                self.marked_at = host.now;
+                self.close_chunk(state, None);
+            }
+        } else if let Some(call) = &self.roll_call
             && let Some(span) = call.rest(&host.replica.view, is_held)
         {
             if self.progress.chunk < FIRST_ROLL || !self.gathered.items.is_empty() {
@@ -255,7 +337,7 @@ impl Pass {
                 self.gathered.roll = Some(Box::new(roll));
                 self.close_chunk(state, None);
             }
-        } else if self.scan.is_finished() {
+        } else {
             let mut promises = state.frontier.own.concerning(is_held);
             for fence in std::mem::take(&mut promises.fences).iter() {
                 self.gathered.bytes += fence.bytes();
@@ -271,7 +353,7 @@ impl Pass {
             };
             let end = ReseedEnd {
                 former_feeds: self
-                    .whole_under
+                    .whole_under()
                     .is_some()
                     .then(|| state.feed.ends().filter(|it| is_inherited(it.0)).collect()),
                 deleted: self.roll_call.is_some().then(|| state.frontier.deletions().filter(is_sent).collect()),
@@ -308,6 +390,11 @@ impl Pass {
         let stream_id = state.frontier.stream_id.expect("a site that has a stream has a stream id");
         let schema = state.frontier.changes.adopted;
         let Gathered { items, fences, roll, bytes } = std::mem::take(&mut self.gathered);
+        let unlisted = self.roll_call.as_ref().map(|call| call.next.clone()).unwrap_or_default();
+        let job = Job::Reseed { lack: self.lack, followed: (self.followed, self.items_followed), unlisted };
+        let bookmark = self.scanned.as_ref().filter(|_| end.is_none()).and_then(|place| bookmark(state, place, job));
+        // Or else a window could take any number of chunks that have nothing else.
+        let bytes = bytes.max(bookmark.as_deref().map_or(0, Bookmark::bytes));
         self.window.push(
             self.progress,
             ReseedChunk {
@@ -318,7 +405,10 @@ impl Pass {
                 fences,
                 schema,
                 roll,
-                whole_under: self.whole_under,
+                whole_under: self.whole_under(),
+                bookmark,
+                resumes: self.window.resumed_by(self.progress),
+                sent: None,
             },
             bytes,
         );

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::{Moment, SiteId, Stage, Tick};
+use tidemark_wire::bookmark::Lack;
 use tidemark_wire::message::{Body, Keepsake, Progress};
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, Record, StreamNumber};
@@ -22,7 +23,7 @@ use self::cursor::{Cursor, Milestone};
 use self::parts::Parts;
 pub(in crate::leader) use self::recent::Recent;
 use super::provenance::tag;
-use super::reseed::{Lack, Reseed};
+use super::reseed::Reseed;
 use crate::context::Context;
 use crate::leader::Host;
 use crate::leader::contacts::Contacts;
@@ -91,6 +92,11 @@ impl Sender {
     /// How much of the stream `holder` has committed, if it has told this leader.
     pub fn confirmed_by(&self, holder: SiteId) -> Option<StreamNumber> {
         self.cursors.get(&holder).map(|cursor| cursor.confirmed)
+    }
+
+    /// See [`Progress::chunk_gap`].
+    pub fn chunk_gap(&self, holder: SiteId) -> Option<Moment> {
+        self.cursors.get(&holder)?.chunk_gap
     }
 
     pub fn is_reseeding(&self, holder: SiteId) -> bool {
@@ -182,7 +188,7 @@ impl Sender {
             self.cursors.remove(&holder);
         }
         let is_new = !self.cursors.contains_key(&holder);
-        let cursor = self.cursors.entry(holder).or_insert_with(|| Cursor::new(&self.context, now, holder));
+        let cursor = self.cursors.entry(holder).or_insert_with(|| Cursor::new(&self.context, self.term, now, holder));
         cursor.has_lost_rows = has_lost_rows;
         if has_gone_back {
             cursor.gone_back.get_or_insert((now, now)).1 = now;
@@ -252,14 +258,17 @@ impl Sender {
                     let is_after_change = host.replica.context.step().is_none_or(|step| {
                         step.stage == Stage::Settled && cursor.confirmed > host.replica.state.placing.adopted_at
                     });
-                    let lack = if is_after_change && !cursor.has_lost_rows { Lack::Streamed } else { Lack::Anything };
-                    cursor.reseed = Some(Reseed::new(self.term, holder, lack, barrier));
+                    let lack = if is_after_change && !cursor.has_lost_rows {
+                        Lack::Streamed
+                    } else {
+                        Lack::Anything(self.context.base_plan.placement.spec().number)
+                    };
+                    cursor.reseed = Some(Reseed::new(holder, lack, barrier));
                     begun.push(holder);
                 }
             } else if let Some(cut) = cut.filter(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
                 tracing::warn!(holder = self.context.name(holder), "a holder has fallen off the stream; reseeding it");
-                cursor.reseed =
-                    Some(Reseed::new(self.term, holder, Lack::Since(cut.since.max(cursor.complete_before)), barrier));
+                cursor.reseed = Some(Reseed::new(holder, Lack::Since(cut.since.max(cursor.complete_before)), barrier));
                 begun.push(holder);
             } else if cursor.sent < cursor.confirmed {
                 cursor.accepted = cursor.accepted.max(cursor.confirmed);
@@ -296,7 +305,13 @@ impl Sender {
                 tests.entry(relay).or_default().push(Destination { site: holder, after: None, tag: None });
             }
             if let Some(reseed) = &mut cursor.reseed {
-                has_more |= reseed.poll(&self.context, host, contacts, &self.recent)?;
+                has_more |= reseed.poll(
+                    &self.context,
+                    host,
+                    contacts,
+                    &self.recent,
+                    (&mut cursor.attempts, cursor.chunk_gap),
+                )?;
                 self.due.insert(holder);
                 continue;
             }

@@ -98,8 +98,11 @@ fn a_reseeds_gap_starts_where_reads_were_stopped_and_not_at_a_fence_on_rows_that
         let chunk = ReseedChunk {
             roll: None,
             whole_under: None,
+            bookmark: None,
+            resumes: None,
+            sent: None,
             stream_id: StreamId::new(Tick(1), 1),
-            progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
+            progress: ReseedProgress { term: Term(1), base: StreamNumber(1), begun_at: None, chunk: 0 },
             items: Vec::new(),
             end: Some(end),
             fences: None,

@@ -12,13 +12,14 @@
 //! goes on at `Fence`, where this site writes no more, so it ends whatever the load.
 //!
 //! The scan runs on the node's own thread, a fraction of a millisecond at a time, and only while no transaction is waiting to
-//! run. A new leader starts it again.
+//! run. A new leader goes on from the holder's last chunk, by its [`Attempts`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, Placement, Position, SiteId, Stage};
+use tidemark_wire::bookmark::{Bookmark, Job, ScanPlace};
 use tidemark_wire::change::{
     ChangeId, EarlierChanges, FillChunk, FillEnd, InheritedFeeds, PlacementReport, Refill, Step,
 };
@@ -29,7 +30,7 @@ use tidemark_wire::stream::{FeedEnd, Item, ReseedProgress, StreamNumber, Write};
 use super::missed::Missed;
 use crate::leader::contacts::Contacts;
 use crate::leader::host::Host;
-use crate::leader::streams::reseed::{Scan, StepSize, Whose, Window, carry_version};
+use crate::leader::streams::reseed::{Attempts, Scan, StepSize, Whose, Window, bookmark, carry_version};
 use crate::leader::streams::sender::Sender;
 use crate::replica::Replica;
 use crate::site::{Strand, read_pages_backward};
@@ -43,10 +44,12 @@ const BYTES_PER_ROW: usize = 256;
 pub(in crate::leader) struct Fills {
     /// By holder, for those that have asked for one.
     passes: BTreeMap<SiteId, Pass>,
+    attempts: BTreeMap<SiteId, Attempts>,
     /// The pace allows no scanning before this.
     rest_until: Moment,
 }
 
+/// One attempt at a fill.
 struct Pass {
     is_wanted: bool,
     /// That of the next chunk.
@@ -61,6 +64,8 @@ struct Pass {
     scan: Scan,
     /// The strands that are left to send, each with the last change that is. `None` until the holder has the stream.
     feeds: Option<Vec<(Strand, FeedEnd)>>,
+    /// All that the scan found before the first, and all the changes after the second, are in chunks.
+    reached: (ScanPlace, Option<(Strand, FeedEnd)>),
     has_sent_all: bool,
     scanned_at: Moment,
     window: Window<FillChunk>,
@@ -69,44 +74,38 @@ struct Pass {
 }
 
 impl Fills {
-    pub fn hear(&mut self, term: Term, holder: SiteId, report: &PlacementReport, replica: &Replica) {
-        if let Some(InheritedFeeds::Dropped(refill)) = report.feeds {
-            return self.hear_of_refill(term, holder, report.step, refill, replica);
-        }
-        let Replica { context, state, view, .. } = replica;
-        let is_due =
-            context.stage() == Stage::Fill && report.step == context.step() && report.step == view.context.step();
-        let is_wanted = report.wants_fill && is_due;
-        if is_wanted && context.placement().filled_by(context.site).any(|site| site == holder) {
-            self.passes.entry(holder).or_insert_with(|| Pass {
-                missed: Missed::by(holder, replica),
-                ..Pass::new(term, state.placing.adopted_at, replica)
-            });
-        }
+    pub fn hear(&mut self, host: &Host, term: Term, holder: SiteId, report: &PlacementReport) {
+        let Replica { context, state, view, .. } = host.replica;
+        let (refill_in, base, stored, is_wanted) = match report.feeds {
+            Some(InheritedFeeds::Dropped(Refill { base, last_chunk })) => {
+                (report.step, base, last_chunk, matches!(context.stage(), Stage::Fill | Stage::Fence))
+            }
+            _ => (None, state.placing.adopted_at, report.filled, report.wants_fill && context.stage() == Stage::Fill),
+        };
+        let is_wanted = is_wanted
+            && report.step == context.step()
+            && report.step == view.context.step()
+            && context.placement().filled_by(context.site).any(|site| site == holder);
+        // What the holder has stored counts only while it wants this pass, since another's chunks may be numbered alike.
+        let is_stale = |pass: &Pass| pass.refill_in.is_some() && (refill_in.is_none() || base < pass.progress.base);
         if let Some(pass) = self.passes.get_mut(&holder) {
-            pass.hear(is_wanted && pass.refill_in.is_none(), report.filled);
+            pass.is_wanted = is_wanted && !is_stale(pass);
         }
-    }
-
-    fn hear_of_refill(&mut self, term: Term, heir: SiteId, step: Option<Step>, refill: Refill, replica: &Replica) {
-        let Replica { context, state, view, .. } = replica;
-        let is_due = matches!(context.stage(), Stage::Fill | Stage::Fence)
-            && step == context.step()
-            && step == view.context.step()
-            && context.placement().filled_by(context.site).any(|site| site == heir);
-        if is_due && self.passes.get(&heir).is_none_or(|it| it.refill_in.is_none() || it.progress.base < refill.base) {
-            let pass = Pass {
-                refill_in: step,
-                base_entry: state.applied.index,
-                uninstalled: state.installs.updates().map(|update| update.position).collect(),
-                feeds: Some(strands_to_send(heir, replica)),
-                ..Pass::new(term, refill.base, replica)
-            };
-            self.passes.insert(heir, pass);
+        if !is_wanted || self.passes.get(&holder).is_some_and(is_stale) {
+            return;
         }
-        if let Some(pass) = self.passes.get_mut(&heir) {
-            pass.hear(is_due, refill.last_chunk);
+        let attempts = self.attempts.entry(holder).or_insert_with(|| Attempts::new(term));
+        attempts.hear(stored, report.bookmark.clone());
+        if let Some(pass) =
+            self.passes.get_mut(&holder).filter(|it| (it.refill_in, it.progress.base) == (refill_in, base))
+        {
+            stored.into_iter().for_each(|progress| pass.window.confirm(progress));
+            pass.made_at.drain(..pass.made_at.len() - pass.window.chunk_count());
+            if !attempts.has_failed(host, &pass.window, pass.progress) {
+                return;
+            }
         }
+        self.passes.insert(holder, Pass::begin(host, holder, (refill_in, base), attempts));
     }
 
     /// Does a little of the work, and returns when more could be done. `is_busy` if transactions are waiting to run.
@@ -122,11 +121,8 @@ impl Fills {
         let tuning = &replica.context.tuning;
         let is_served = |holder, pass: &Pass| pass.is_wanted && !contacts.is_silent(now, holder);
         for (&holder, pass) in &mut self.passes {
-            if sender.confirmed_by(holder) >= Some(replica.state.placing.adopted_at) {
-                let lacks = |(strand, _): &(Strand, _)| {
-                    !pass.missed.copies.contains(&replica.context.placement().key_of(strand.0))
-                };
-                pass.feeds.get_or_insert_with(|| strands_to_send(holder, replica).into_iter().filter(lacks).collect());
+            if pass.feeds.is_none() && sender.confirmed_by(holder) >= Some(replica.state.placing.adopted_at) {
+                pass.list_feeds(holder, replica);
             }
         }
         let ready = self
@@ -147,36 +143,63 @@ impl Fills {
         }
         for (&holder, pass) in self.passes.iter_mut().filter(|(holder, pass)| is_served(**holder, pass)) {
             let Some(leader) = contacts.leader(holder) else { continue };
+            pass.window.aim_at(now, leader, sender.chunk_gap(holder));
+            let sent = Some((replica.state.applied.term, now));
             let chunks = pass.window.take_due(now, contacts.round_trip(holder).unwrap_or_default(), tuning);
-            host.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Fill(chunk))));
+            host.outputs
+                .extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Fill(FillChunk { sent, ..chunk }))));
         }
         Ok(if has_more { self.rest_until } else { Moment::MAX })
     }
 }
 
 impl Pass {
-    fn new(term: Term, base: StreamNumber, replica: &Replica) -> Self {
-        Self {
-            is_wanted: true,
-            progress: ReseedProgress { term, base, chunk: 0 },
-            refill_in: None,
-            base_entry: replica.stored,
-            uninstalled: replica.view.large_updates.iter().map(|update| update.position).collect(),
-            feeds: None,
-            missed: Missed::default(),
-            has_sent_all: false,
-            scan: Scan::new(Whose::Everyones, Position::MIN),
-            scanned_at: Moment(0),
-            window: Window::default(),
-            made_at: VecDeque::new(),
+    fn begin(
+        &Host { now, replica, .. }: &Host,
+        holder: SiteId,
+        (refill_in, base): (Option<Step>, StreamNumber),
+        attempts: &mut Attempts,
+    ) -> Self {
+        let state = &replica.state;
+        let (resumes, missed, reached) = match attempts.bookmark(state) {
+            Some((chunk, Bookmark { scan, job: Job::Fill { kept, feed }, .. })) => {
+                (Some(chunk), Missed::sent_for(kept.clone()), (scan.clone(), *feed))
+            }
+            _ if refill_in.is_some() => (None, Missed::default(), (ScanPlace::Finished, None)),
+            _ => (None, Missed::by(holder, replica), (ScanPlace::start(), None)),
+        };
+        if resumes.is_some() {
+            tracing::info!(holder = replica.context.name(holder), "going on with a fill");
         }
+        let mut pass = Self {
+            is_wanted: true,
+            progress: attempts.begin(now, base, state),
+            refill_in,
+            base_entry: state.applied.index,
+            uninstalled: state.installs.updates().map(|update| update.position).collect(),
+            feeds: None,
+            missed,
+            has_sent_all: false,
+            scan: Scan::new(Whose::Everyones, Position::MIN, reached.0.clone()),
+            reached,
+            scanned_at: Moment(0),
+            window: Window::new(resumes),
+            made_at: VecDeque::new(),
+        };
+        if refill_in.is_some() {
+            pass.list_feeds(holder, replica);
+        }
+        pass
     }
 
-    /// What the holder has `stored` counts only while it wants this pass, since another's chunks may be numbered alike.
-    fn hear(&mut self, is_wanted: bool, stored: Option<ReseedProgress>) {
-        self.is_wanted = is_wanted;
-        stored.into_iter().filter(|_| is_wanted).for_each(|progress| self.window.confirm(progress));
-        self.made_at.drain(..self.made_at.len() - self.window.chunk_count());
+    fn list_feeds(&mut self, holder: SiteId, replica: &Replica) {
+        let (mut feeds, reached) = (strands_to_send(holder, replica), self.reached.1);
+        let is_kept = |strand: Strand| self.missed.copies.contains(&replica.context.placement().key_of(strand.0));
+        feeds.retain(|&(strand, _)| !is_kept(strand) && reached.is_none_or(|(last, _)| strand <= last));
+        if let Some((last, reached)) = feeds.last_mut().zip(reached).filter(|(last, reached)| last.0 == reached.0) {
+            *last = reached;
+        }
+        self.feeds = Some(feeds);
     }
 
     /// The window is small, since the stream shares the link. It is a whole one while no chunk can have queued on that.
@@ -195,12 +218,12 @@ impl Pass {
         if !self.missed.is_sent() {
             let items = self.missed.next_chunk(step_size(&replica.context.tuning).bytes);
             let read = StepSize { versions: items.len(), bytes: items.iter().map(Item::bytes).sum() };
-            self.push(FillChunk { items, is_missed: true, ..self.next_chunk(change, replica) });
+            self.push(FillChunk { items, is_missed: true, bookmark: None, ..self.next_chunk(change, replica) });
             return Ok(read);
         }
         let (size, mut read, mut found) =
             (step_size(&replica.context.tuning), StepSize { versions: 0, bytes: 0 }, Vec::new());
-        let Some(feeds) = self.feeds.as_mut().filter(|_| self.scan.is_finished() || self.refill_in.is_some()) else {
+        let Some(feeds) = self.feeds.as_mut().filter(|_| self.scan.is_finished()) else {
             return self.scan(change, holder, replica).map(|()| self.scan.read);
         };
         let is_spent = |read: &StepSize| read.versions >= size.versions || read.bytes >= size.bytes;
@@ -216,7 +239,8 @@ impl Pass {
             feeds.extend(rest.map(|through| (strand, through)));
         }
         self.has_sent_all = feeds.is_empty();
-        self.send_changes(change, found, replica);
+        let reached = feeds.last().copied();
+        self.send_changes(change, found, reached, replica);
         Ok(read)
     }
 
@@ -224,7 +248,22 @@ impl Pass {
     fn next_chunk(&self, change: ChangeId, replica: &Replica) -> FillChunk {
         let (progress, refill_in, schema) = (self.progress, self.refill_in, replica.state.frontier.changes.adopted);
         let (items, end, feed) = Default::default();
-        FillChunk { change, progress, items, end, schema, feed, is_feed_due: true, refill_in, is_missed: false }
+        let job = Job::Fill { kept: self.missed.copies.clone(), feed: self.reached.1 };
+        let (bookmark, resumes) = (bookmark(&replica.state, &self.reached.0, job), self.window.resumed_by(progress));
+        FillChunk {
+            change,
+            progress,
+            items,
+            end,
+            schema,
+            feed,
+            is_feed_due: true,
+            refill_in,
+            is_missed: false,
+            bookmark,
+            resumes,
+            sent: None,
+        }
     }
 
     fn push(&mut self, chunk: FillChunk) {
@@ -233,11 +272,17 @@ impl Pass {
         self.progress.chunk += 1;
     }
 
-    fn send_changes(&mut self, change: ChangeId, found: Vec<EarlierChanges>, replica: &Replica) {
-        let (has_sent_all, piece_bytes) = (self.has_sent_all, replica.context.tuning.sizes.piece_bytes);
-        let mut send = |items: Vec<Item>, feed: Vec<EarlierChanges>, is_feed_due: bool| {
-            if !items.is_empty() || !feed.is_empty() || !is_feed_due {
-                self.push(FillChunk { items, feed, is_feed_due, ..self.next_chunk(change, replica) });
+    fn send_changes(
+        &mut self,
+        change: ChangeId,
+        found: Vec<EarlierChanges>,
+        reached: Option<(Strand, FeedEnd)>,
+        replica: &Replica,
+    ) {
+        let piece_bytes = replica.context.tuning.sizes.piece_bytes;
+        let mut send = |items: Vec<Item>, feed: Vec<EarlierChanges>| {
+            if !items.is_empty() || !feed.is_empty() {
+                self.push(FillChunk { items, feed, ..self.next_chunk(change, replica) });
             }
         };
         let mut feed = Vec::new();
@@ -245,18 +290,21 @@ impl Pass {
             if let [(position, write)] = &mut earlier.changes[..]
                 && write.value.len() > piece_bytes
             {
-                send(Vec::new(), std::mem::take(&mut feed), true);
+                send(Vec::new(), std::mem::take(&mut feed));
                 let whole = Write { value: std::mem::take(&mut write.value), ..write.clone() };
                 for item in carry_version(*position, whole, piece_bytes) {
                     if let Item::Piece { piece, .. } = item {
-                        send(vec![Item::Piece { stage: StageId::FILLED_CHANGE, piece }], Vec::new(), true);
+                        send(vec![Item::Piece { stage: StageId::FILLED_CHANGE, piece }], Vec::new());
                     }
                 }
                 earlier.is_staged = true;
             }
             feed.push(earlier);
         }
-        send(Vec::new(), feed, !has_sent_all);
+        self.reached.1 = reached;
+        if !feed.is_empty() || self.has_sent_all {
+            self.push(FillChunk { feed, is_feed_due: !self.has_sent_all, ..self.next_chunk(change, replica) });
+        }
     }
 
     fn scan(&mut self, change: ChangeId, holder: SiteId, replica: &Replica) -> Result<(), DiskError> {
@@ -285,6 +333,7 @@ impl Pass {
                 bytes = 0;
             }
         }
+        self.reached.0 = self.scan.place();
         let end = self.scan.is_finished().then(|| {
             let feeds = state.feed.ends().filter(|&(strand, _)| is_due(strand.0) && has_ended(placement, strand));
             let deleted = state.frontier.deletions().filter(|&(fragment, _)| is_due(fragment));

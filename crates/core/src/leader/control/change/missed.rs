@@ -36,6 +36,11 @@ impl Missed {
         missed
     }
 
+    /// An earlier attempt has sent all that these `copies` had missed.
+    pub fn sent_for(copies: Vec<(LayoutId, OwnerId)>) -> Self {
+        Self { copies, updates: VecDeque::new() }
+    }
+
     pub fn is_sent(&self) -> bool {
         self.updates.is_empty()
     }

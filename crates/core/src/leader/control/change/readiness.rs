@@ -111,7 +111,8 @@ impl Readiness {
         let survivor =
             (step == replica.context.step()).then(|| replica.view.survivor(context.placement().sealed_sites()));
         if step.is_none() || survivor.is_none() {
-            return PlacementReport { number, step, feeds, survivor, ..PlacementReport::default() };
+            let bookmark = stored.new_copies.bookmark_from(site);
+            return PlacementReport { number, step, feeds, survivor, bookmark, ..PlacementReport::default() };
         }
         let is_silent = |site: &SiteId| contacts.is_silent(now, *site);
         let unfinished =
@@ -137,6 +138,7 @@ impl Readiness {
             survivor,
             feeds,
             filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),
+            bookmark: stored.new_copies.bookmark_from(site),
         }
     }
 

@@ -13,10 +13,9 @@ use super::StepSize;
 use crate::{DiskError, Store, View};
 
 /// The writer's side. It comes after the scan, so that no deletion can be forgotten between the two.
-#[derive(Default)]
 pub(super) struct RollCall {
     /// The first key that has yet to be listed.
-    next: Bytes,
+    pub next: Bytes,
 }
 
 impl RollCall {

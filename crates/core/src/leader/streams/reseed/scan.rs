@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Operation, Placement, Position, SiteId, Span};
+use tidemark_wire::bookmark::ScanPlace;
 use tidemark_wire::stream::Write;
 
 use crate::{DiskError, Stack, Store, Version, unpack_bale};
@@ -49,17 +50,11 @@ impl Whose {
 pub(in crate::leader) struct Scan {
     whose: Whose,
     since: Position,
-    next: Next,
+    next: ScanPlace,
+    /// Whether `next` may have been found in another member's store.
+    is_resumed: bool,
     /// How much the last step read.
     pub read: StepSize,
-}
-
-enum Next {
-    /// The rows from this key on.
-    Rows(Bytes),
-    /// The versions of this row before this position, and then the rows after it.
-    Versions(Bytes, Position),
-    Finished,
 }
 
 /// What one step has found, and how much it has read to find that.
@@ -77,13 +72,16 @@ struct Step<'a> {
 }
 
 impl Scan {
-    /// It starts past the catalog, which travels in no stream.
-    pub fn new(whose: Whose, since: Position) -> Self {
-        Self { whose, since, read: StepSize { versions: 0, bytes: 0 }, next: Next::Rows(Fragment::NOTES.span().start) }
+    pub fn new(whose: Whose, since: Position, next: ScanPlace) -> Self {
+        Self { whose, since, read: StepSize { versions: 0, bytes: 0 }, next, is_resumed: true }
+    }
+
+    pub fn place(&self) -> ScanPlace {
+        self.next.clone()
     }
 
     pub fn is_finished(&self) -> bool {
-        matches!(self.next, Next::Finished)
+        matches!(self.next, ScanPlace::Finished)
     }
 
     /// Returns the versions found. The holder will not read before `horizon`, the site's own, so a
@@ -96,6 +94,9 @@ impl Scan {
         size: StepSize,
         is_wanted: &dyn Fn(Fragment) -> bool,
     ) -> Result<Vec<(Position, Write)>, DiskError> {
+        if std::mem::take(&mut self.is_resumed) {
+            self.allow_for_bales(store)?;
+        }
         let mut step = Step {
             placement,
             is_wanted,
@@ -110,20 +111,30 @@ impl Scan {
         };
         while !step.is_spent() {
             self.next = match &self.next {
-                Next::Rows(start) => self.read_rows(store, start.clone(), &mut step)?,
-                Next::Versions(key, before) => {
+                ScanPlace::Rows(start) => self.read_rows(store, start.clone(), &mut step)?,
+                ScanPlace::Versions(key, before) => {
                     let older = store.get(key, before.previous())?.filter(|older| older.position < *before);
                     older.and_then(|older| step.take(key, older)).map_or_else(|| after(key), |at| resume(key, at))
                 }
-                Next::Finished => break,
+                ScanPlace::Finished => break,
             };
         }
         self.read = StepSize { versions: step.versions_read, bytes: step.bytes_read };
         step.failure.map_or(Ok(step.found), Err)
     }
 
-    fn read_rows(&self, store: &dyn Store, start: Bytes, step: &mut Step) -> Result<Next, DiskError> {
-        let (mut next, mut row, mut skipped) = (Next::Finished, Vec::new(), 0);
+    /// Each member bales its receipts in its own time. So a place among them holds here only if they are all rows.
+    fn allow_for_bales(&mut self, store: &dyn Store) -> Result<(), DiskError> {
+        let key = self.next.key().filter(|key| key.len() >= Fragment::BYTES);
+        let Some(stack) = key.and_then(|key| Stack::of(key)) else { return Ok(()) };
+        store.versions(&stack.bales(), &mut |_, _| {
+            self.next = ScanPlace::Rows(stack.span().start);
+            ControlFlow::Break(())
+        })
+    }
+
+    fn read_rows(&self, store: &dyn Store, start: Bytes, step: &mut Step) -> Result<ScanPlace, DiskError> {
+        let (mut next, mut row, mut skipped) = (ScanPlace::Finished, Vec::new(), 0);
         // The position of the row's last version, for as long as older ones are wanted.
         let mut wanted_before = None;
         store.versions(
@@ -133,7 +144,7 @@ impl Scan {
                     let fragment = Fragment::of(key);
                     if !(step.is_wanted)(fragment) {
                         step.count(key, &version);
-                        next = Next::Rows(fragment.span().end);
+                        next = ScanPlace::Rows(fragment.span().end);
                         return ControlFlow::Break(());
                     }
                     key.clone_into(&mut row);
@@ -196,10 +207,10 @@ impl Step<'_> {
     }
 }
 
-fn after(key: &[u8]) -> Next {
-    Next::Rows([key, &[0]].concat().into())
+fn after(key: &[u8]) -> ScanPlace {
+    ScanPlace::Rows([key, &[0]].concat().into())
 }
 
-fn resume(key: &[u8], before: Position) -> Next {
-    Next::Versions(Bytes::copy_from_slice(key), before)
+fn resume(key: &[u8], before: Position) -> ScanPlace {
+    ScanPlace::Versions(Bytes::copy_from_slice(key), before)
 }

@@ -1,11 +1,12 @@
 //! The chunks of a reseed or of a fill that the holder has yet to confirm.
 //!
-//! The holder takes chunks only in order. If it confirms nothing for a while, all of them are sent again (go-back-N).
+//! The holder takes chunks only in order. All of them are sent again (go-back-N) if it says that it has dropped one, has a new leader,
+//! or confirms nothing for a while.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidemark_base::Moment;
+use tidemark_base::{Moment, NodeId};
 use tidemark_wire::stream::ReseedProgress;
 
 use crate::Tuning;
@@ -22,20 +23,36 @@ pub(in crate::leader) struct Window<Chunk> {
     sent_count: usize,
     /// Unset until the wait for the present front has begun.
     awaited_since: Option<Moment>,
+    /// To which node they have last been sent from the front, and when.
+    rewound: Option<(NodeId, Moment)>,
     confirmed_count: u64,
+    /// The last that the holder has confirmed, or the one that the attempt resumes.
+    follows: Option<ReseedProgress>,
     pace: Pace,
 }
 
-impl<Chunk> Default for Window<Chunk> {
-    fn default() -> Self {
+impl<Chunk> Window<Chunk> {
+    pub fn new(resumes: Option<ReseedProgress>) -> Self {
         Self {
             chunks: VecDeque::new(),
             bytes: 0,
             sent_count: 0,
             awaited_since: None,
+            rewound: None,
             confirmed_count: 0,
+            follows: resumes,
             pace: Pace::default(),
         }
+    }
+
+    /// The chunk that the holder must have for the first of these to be of use.
+    pub fn follows(&self) -> Option<ReseedProgress> {
+        self.follows
+    }
+
+    /// What the chunk with this number says that it resumes.
+    pub fn resumed_by(&self, progress: ReseedProgress) -> Option<Box<ReseedProgress>> {
+        self.follows.filter(|_| progress.chunk == 0).map(Box::new)
     }
 }
 
@@ -65,8 +82,17 @@ impl<Chunk: Clone> Window<Chunk> {
     pub fn confirm(&mut self, progress: ReseedProgress) {
         let Some(last) = self.chunks.iter().position(|(sent, ..)| *sent == progress) else { return };
         self.bytes -= self.chunks.drain(..=last).map(|(.., bytes)| bytes).sum::<usize>();
-        self.confirmed_count += last as u64 + 1;
+        (self.confirmed_count, self.follows) = (self.confirmed_count + last as u64 + 1, Some(progress));
         (self.sent_count, self.awaited_since) = (self.sent_count.saturating_sub(last + 1), None);
+    }
+
+    /// They are to go to `leader` from now on. `gap` is as in its [`Progress::chunk_gap`](tidemark_wire::message::Progress::chunk_gap).
+    pub fn aim_at(&mut self, now: Moment, leader: NodeId, gap: Option<Moment>) {
+        if self.rewound.is_none_or(|(to, at)| to != leader || gap >= Some(at)) {
+            let after_gap = gap.map_or(now, |it| Moment(it.0.saturating_add(1)));
+            (self.rewound, self.sent_count, self.awaited_since) = (Some((leader, now.max(after_gap))), 0, None);
+            self.pace.note_loss();
+        }
     }
 
     /// The chunks to send now. `round_trip` is that of the last ping, which may have passed those that were on their way.

@@ -10,13 +10,13 @@ use tidemark_wire::message::Progress;
 use tidemark_wire::promises::{LateFragment, Marks};
 use tidemark_wire::stream::{Packet, StreamNumber};
 
-use crate::Tuning;
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::streams::pace::Pace;
-use crate::leader::streams::reseed::Reseed;
+use crate::leader::streams::reseed::{Attempts, Reseed};
 use crate::leader::streams::route::{Haste, Route};
 use crate::site::{Outbox, SiteState};
+use crate::{Term, Tuning};
 
 /// For going back before the holder has reported a gap, which saves a round trip if what was under way is really lost.
 const GUESSES: Budget = Budget::new(3, Duration::from_secs(3));
@@ -54,6 +54,8 @@ pub(super) struct Cursor {
     in_flight_bytes: usize,
     pub route: Route,
     pub reseed: Option<Reseed>,
+    pub attempts: Attempts,
+    pub chunk_gap: Option<Moment>,
     /// An earlier reseed has brought the holder all that this site committed before this position.
     pub complete_before: Position,
     /// When it first and last said that it lacks records or rows which it has confirmed, if it has said nothing else.
@@ -74,7 +76,7 @@ pub(super) struct Milestone {
 }
 
 impl Cursor {
-    pub fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
+    pub fn new(context: &Context, term: Term, now: Moment, holder: SiteId) -> Self {
         Self {
             confirmed: StreamNumber(0),
             accepted: StreamNumber(0),
@@ -98,6 +100,8 @@ impl Cursor {
             in_flight_bytes: 0,
             route: Route::new(context, now, holder),
             reseed: None,
+            attempts: Attempts::new(term),
+            chunk_gap: None,
             complete_before: Position::MIN,
             gone_back: None,
             has_lost_rows: false,
@@ -173,6 +177,8 @@ impl Cursor {
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(through, _)| *through <= self.confirmed) {
             self.in_flight_bytes -= bytes;
         }
+        self.chunk_gap = progress.chunk_gap;
+        self.attempts.hear(progress.reseed, progress.bookmark.clone());
         if let Some(reseed) = &mut self.reseed {
             reseed.note_progress(progress.reseed);
         }
