@@ -18,7 +18,7 @@ mod sequel;
 
 pub use bucket::Bucket;
 pub use inventory::{Choice, Inventory};
-pub use merge::{Merged, Rows, restore, restore_and_read_on};
+pub use merge::{Merged, Rows, restore_and_read_on, restore_some};
 pub use origin::Origin;
 pub use saver::{BackupStatus, Saver, Source};
 

@@ -7,11 +7,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use anyhow::Context;
 use bytes::Bytes;
-use tidemark_base::{Fragment, OwnerId, Position, Provenance, encoding};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Position, Provenance, encoding};
 use tidemark_core::LogIndex;
 use tidemark_core::archive::Replay;
 
@@ -33,6 +33,9 @@ type Catalog = BTreeMap<Bytes, Bytes>;
 
 /// Is given rows, from several threads. What it gets later for a key replaces what it got before.
 type Sink<'a> = &'a (dyn Fn(Rows) -> anyhow::Result<()> + Sync);
+
+/// Gives the last layout that is wanted of an owner's rows, unless all are.
+type Reach<'a> = &'a dyn Fn(OwnerId) -> Option<LayoutId>;
 
 struct Merge<'a> {
     choice: &'a Choice,
@@ -58,13 +61,18 @@ pub struct Merged {
     pub later_flaws: Vec<String>,
 }
 
-/// Gives every row to `sink`, and returns the catalog.
-pub fn restore(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<Catalog> {
-    Ok(restore_and_read_on(bucket, choice, sink, &|_, _, _| {})?.catalog)
+/// Gives rows to `sink`, and returns the catalog. Those past an owner's `last_layout` may be wrong or missing, since each base is read
+/// only as far as that asks.
+pub fn restore_some(bucket: &Bucket, choice: &Choice, last_layout: Reach, sink: Sink) -> anyhow::Result<Catalog> {
+    Ok(merge(bucket, choice, last_layout, sink, &|_, _, _| {})?.catalog)
 }
 
-/// The same, and then goes on as far as [`crate::Inventory::extend`] has said.
+/// The same for every row. It then goes on as far as [`crate::Inventory::extend`] has said.
 pub fn restore_and_read_on(bucket: &Bucket, choice: &Choice, sink: Sink, later: Later) -> anyhow::Result<Merged> {
+    merge(bucket, choice, &|_| None, sink, later)
+}
+
+fn merge(bucket: &Bucket, choice: &Choice, last_layout: Reach, sink: Sink, later: Later) -> anyhow::Result<Merged> {
     let mut authorities = BTreeMap::new();
     for (site, thread) in &choice.sites {
         for (&owner, &through) in &thread.base.coverage.owners {
@@ -73,7 +81,7 @@ pub fn restore_and_read_on(bucket: &Bucket, choice: &Choice, sink: Sink, later: 
         }
     }
     let merge = Merge { choice, authorities, waiting: Mutex::default() };
-    merge.bases(bucket, choice, sink)?;
+    merge.bases(bucket, choice, last_layout, sink)?;
     merge.segments(bucket, choice, sink, &|key, position, value| {
         if !choice.has(position) {
             later(key, position, value);
@@ -111,18 +119,27 @@ fn with_progress(bucket: &Bucket, chain: &Chain, segments: &[SegmentName]) -> an
 }
 
 impl Merge<'_> {
-    fn bases(&self, bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<()> {
-        let mut parts = Vec::new();
+    fn bases(&self, bucket: &Bucket, choice: &Choice, last_layout: Reach, sink: Sink) -> anyhow::Result<()> {
+        // For each base, the last layout that is wanted, and the first part that is known to go past it. The parts are in key order.
+        let (mut parts, mut ends) = (Vec::new(), BTreeMap::new());
         for (site, Thread { chain, base, .. }) in &choice.sites {
             parts.extend((0..base.parts).map(|part| (part, site, chain.part(&base.label(), part))));
+            let layouts = base.coverage.owners.keys().map(|&owner| last_layout(owner).unwrap_or(LayoutId(u16::MAX)));
+            ends.insert(site, (layouts.fold(LayoutId::SCHEMA, LayoutId::max), AtomicU32::new(u32::MAX)));
         }
         // So the threads are mostly at different sites' stores.
         parts.sort();
         let next = AtomicUsize::new(0);
         let work = || {
-            while let Some((_, site, name)) = parts.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let done = bucket.get_each([name.clone()], 1).try_for_each(|part| {
-                    sink(self.sort_out(site, part?).with_context(|| format!("{name} is malformed"))?)
+            while let Some((number, site, name)) = parts.get(next.fetch_add(1, Ordering::Relaxed)) {
+                let (last_layout, last_part) = &ends[site];
+                let wanted = (*number <= last_part.load(Ordering::Relaxed)).then(|| name.clone());
+                let done = bucket.get_each(wanted, 1).try_for_each(|part| {
+                    let (rows, reached) = self.sort_out(site, part?).with_context(|| format!("{name} is malformed"))?;
+                    if reached > *last_layout {
+                        last_part.fetch_min(*number, Ordering::Relaxed);
+                    }
+                    sink(rows)
                 });
                 done.inspect_err(|_| next.store(parts.len(), Ordering::Relaxed))?;
             }
@@ -135,11 +152,12 @@ impl Merge<'_> {
         })
     }
 
-    /// Returns the rows for which this base is the authority. The others wait.
-    fn sort_out(&self, site: &str, mut part: Bytes) -> Option<Rows> {
-        let mut rows = Vec::new();
+    /// Returns the rows for which this base is the authority, and the layout of its last. The others wait.
+    fn sort_out(&self, site: &str, mut part: Bytes) -> Option<(Rows, LayoutId)> {
+        let (mut rows, mut reached) = (Vec::new(), LayoutId::SCHEMA);
         while !part.is_empty() {
             let (key, position, value) = pop_row(&mut part)?;
+            reached = Fragment::of(&key).table.layout;
             match self.authority_over(&key, position) {
                 Some(authority) if authority == site => rows.push(row_of(key, position, value)),
                 #[cfg(debug_assertions)]
@@ -148,7 +166,7 @@ impl Merge<'_> {
                 None => self.hold(&key, position, value.as_deref()),
             }
         }
-        Some(rows)
+        Some((rows, reached))
     }
 
     fn segments(&self, bucket: &Bucket, choice: &Choice, sink: Sink, later: Later) -> anyhow::Result<Merged> {

@@ -39,6 +39,8 @@ pub struct Step {
     pub table: Arc<Table>,
     /// Those of `table` that it has been through, by their keys. It is for the caller to try the other constraints on them.
     pub rows: Vec<(Bytes, Row)>,
+    /// The size of the entries that it has been through.
+    pub bytes: usize,
 }
 
 /// Takes a step from the key `from` on, unless nothing is left for this site to do. A group's part falls to its first member.
@@ -67,20 +69,21 @@ pub fn step(mended: Mended, from: &[u8], access: &mut dyn Access) -> Result<Opti
     let Some((span, table, owner, index)) = left.min_by_key(|(span, ..)| span.start.clone()) else { return Ok(None) };
     let span = Span { start: span.start.max(Bytes::copy_from_slice(from)), ..span };
     let page = access.scan(&span, Direction::Forward, 4 * PAGE_ROWS)?;
-    let mut step = Step { next: span.end.clone(), duplicates: Vec::new(), table: table.clone(), rows: Vec::new() };
-    let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);
+    let next = span.end.clone();
+    let mut step = Step { next, duplicates: Vec::new(), table: table.clone(), rows: Vec::new(), bytes: 0 };
+    let mut row = vec![Value::Null; table.columns.len()];
     for (key, stored) in &page.rows {
         access.spend(4 + row.len() as u32)?;
         if let Some(index) = index {
             step.duplicates.extend(check_entry(table, index, (key, &stored.value), &mut row, access)?);
-            bytes += key.len();
+            step.bytes += key.len();
         } else {
             table.decode(key, &stored.value, access.placement(), &mut row)?;
-            bytes += add_entries(table, owner, key, &row, access)?;
+            step.bytes += add_entries(table, owner, key, &row, access)?;
             step.rows.push((key.clone(), stored.clone()));
         }
         step.next = Span::after(key);
-        if bytes >= STEP_BYTES {
+        if step.bytes >= STEP_BYTES {
             return Ok(Some(step));
         }
     }

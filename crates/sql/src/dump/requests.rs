@@ -16,6 +16,8 @@ use crate::role::Role;
 
 const PAGE_ROWS: usize = 2048;
 const PAGE_BYTES: usize = 1 << 20;
+/// A call gives pages until it has this much, so that a long line is not idle between calls.
+const CALL_BYTES: usize = 4 << 20;
 /// A longer record goes without its answers, so that it fits in a statement. Its repeat gets `55T05`.
 const RECORD_BYTES_MAX: usize = 8 << 20;
 
@@ -60,8 +62,34 @@ fn uuid_of(id: &str) -> Option<u128> {
     <&[u8; 36]>::try_from(id.as_bytes()).ok()?.iter().enumerate().try_fold(0, add)
 }
 
-/// The rows of `tidemark.request_ids(owner, after)`: the next few ids whose places come after that one. It is empty only at the end.
-pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
+/// The rows of `tidemark.request_ids(owner, after)` or of `tidemark.traced_request_ids(owner, after)`. There are none only at the end.
+pub struct Pages {
+    is_traced: bool,
+    owner: Option<OwnerId>,
+    after: Vec<u8>,
+    bytes: usize,
+}
+
+impl Pages {
+    pub fn new(is_traced: bool, owner: Option<OwnerId>, after: &[u8]) -> Self {
+        Self { is_traced, owner, after: after.to_vec(), bytes: 0 }
+    }
+
+    pub fn next(&mut self, access: &mut dyn Access) -> Result<Option<Vec<[Value; 4]>>> {
+        if self.bytes >= CALL_BYTES {
+            return Ok(None);
+        }
+        let rows = if self.is_traced { traced_page } else { page }(self.owner, &self.after, access)?;
+        let Some([Value::Bytea(last), ..]) = rows.last() else { return Ok(None) };
+        let length =
+            |value: &Value| if let Value::Bytea(it) = value { it.len() } else { value.as_str().map_or(0, str::len) };
+        (self.after, self.bytes) = (last.to_vec(), self.bytes + rows.iter().flatten().map(length).sum::<usize>());
+        Ok(Some(rows))
+    }
+}
+
+/// The next few ids whose places come `after` that one.
+fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
     require_administrator(access)?;
     let (placement, site) = (access.placement(), access.site());
     let is_held = |&it: &Fragment| placement.holding(site, it).is_some() || placement.keeps_when_idle(site, it);
@@ -111,9 +139,9 @@ fn is_left_out(part: (LayoutId, OwnerId), access: &dyn Access) -> bool {
     !away.is_empty() && part.0 >= LayoutId::PRIVATE && has_no_writer() && !is_here()
 }
 
-/// The same for `tidemark.traced_request_ids(owner, after)`: the ids of a site that is retired or away, as far as the rows that this
+/// The same for the ids of a site that is retired or away, as far as the rows that this
 /// site writes show them. Their records are empty.
-pub fn traced_page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
+fn traced_page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
     require_administrator(access)?;
     let Some(ids) = owner.map(Fragment::requests) else { return Ok(Vec::new()) };
     let roles = role_names(access)?;

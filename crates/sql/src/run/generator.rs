@@ -49,11 +49,14 @@ impl<'run> Machine<'run> {
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
             (kind @ (Generator::RequestIds | Generator::TracedRequestIds), [owner, Value::Bytea(after)]) => {
-                use crate::dump::requests::{page, traced_page};
-                let page = if matches!(kind, Generator::RequestIds) { page } else { traced_page };
-                for mut row in page(self.owner_named(owner), after, self.access)? {
-                    if !offer(self, &mut row)? {
-                        break;
+                let owner = self.owner_named(owner);
+                let mut pages =
+                    crate::dump::requests::Pages::new(matches!(kind, Generator::TracedRequestIds), owner, after);
+                while let Some(page) = pages.next(self.access)? {
+                    for mut row in page {
+                        if !offer(self, &mut row)? {
+                            return Ok(());
+                        }
                     }
                 }
                 Ok(())

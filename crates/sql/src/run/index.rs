@@ -4,7 +4,7 @@
 //! meet a part that is not, and then scans the owner's rows for the same answer. So does one that reads incomplete rows.
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Fragment, OwnerId, SchemaBarrier, Span};
+use tidemark_base::{Direction, Format, Fragment, OwnerId, SchemaBarrier, Span};
 use tidemark_value::Value;
 
 use super::generator::Offer;
@@ -18,6 +18,10 @@ use crate::indexing::{self, ALL_ROWS, Stage};
 use crate::mending::{self, Mended, Step};
 use crate::plan::Reference;
 use crate::validation;
+
+/// For one call of `tidemark.mend_indexes`. The bytes are those of the rows and of their entries.
+const MENDING_STEPS_MAX: usize = 32;
+const MENDING_BYTES_MAX: usize = 4 << 20;
 
 impl<'run> Machine<'run> {
     /// Visits the first `wanted` rows whose entries are in `pieces`, which are in the order of the reading.
@@ -132,13 +136,25 @@ impl<'run> Machine<'run> {
                 unsupported("mending an index inside another statement", "Make it a statement of its own.").into()
             );
         }
-        let Some(step) = mending::step(mended, from, self.access)? else { return Ok(()) };
-        let mut breaches = self.breaches(&step.table, &step.rows)?;
-        if mended == Mended::Older {
-            breaches.extend(self.orphans(&step)?);
+        // Nobody else writes incomplete rows, so a long call meets no conflict. Each costs its caller a round trip.
+        let is_long = mended == Mended::Incomplete && self.access.format() >= Format::THIRTEEN;
+        let (mut next, mut breaches, mut bytes) = (None::<Bytes>, Vec::new(), 0);
+        for _ in 0..if is_long { MENDING_STEPS_MAX } else { 1 } {
+            let Some(step) = mending::step(mended, next.as_deref().unwrap_or(from), self.access)? else { break };
+            breaches.extend_from_slice(&step.duplicates);
+            breaches.extend(self.breaches(&step.table, &step.rows)?);
+            if mended == Mended::Older {
+                breaches.extend(self.orphans(&step)?);
+            }
+            bytes += step.bytes + step.rows.iter().map(|(_, row)| row.value.len()).sum::<usize>();
+            next = Some(step.next);
+            if bytes >= MENDING_BYTES_MAX || breaches.len() >= indexing::PAGE_ROWS {
+                break;
+            }
         }
-        for breach in [Value::Null].into_iter().chain(step.duplicates.iter().chain(&breaches).map(Value::text)) {
-            if !offer(self, &mut [Value::Bytea(step.next[..].into()), breach])? {
+        let Some(next) = next else { return Ok(()) };
+        for breach in [Value::Null].into_iter().chain(breaches.iter().map(Value::text)) {
+            if !offer(self, &mut [Value::Bytea(next[..].into()), breach])? {
                 break;
             }
         }

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidemark_harness::Writer;
+use tidemark_harness::{Target, Writer};
 use tidemark_sql::literal;
 use tokio::runtime::Runtime;
 
@@ -21,9 +22,17 @@ use super::manifest::{Manifest, State, array};
 use super::reader::Reader;
 use super::restore::Cluster;
 use super::schema::Rebuild;
+use crate::commands::load::Progress;
 use crate::output::note;
 
 const ID_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// A batch is one transaction at a restore. It ends with the id that takes it to either of these.
+const BATCH_IDS: usize = 2048;
+const BATCH_BYTES: usize = 2 << 20;
+/// How many batches are on their way to one site at most.
+const SENDERS_MAX: u64 = 16;
+/// A smaller file is not worth another login.
+const BYTES_PER_SENDER: u64 = 1 << 20;
 
 /// The ids that `site` answered for in the name of `owner`, which is itself or a retired site whose heir it is.
 #[derive(Serialize, Deserialize)]
@@ -88,10 +97,21 @@ impl RequestIds {
             by_role.entry(role).or_default().push((id, record));
             last = Some(place);
         }
+        let mut lines = String::new();
         for (role, ids) in by_role {
             self.roles.insert(role.clone());
-            let line = serde_json::to_string(&Batch { role, ids })? + "\n";
-            let written = File::options().append(true).create(true).open(&path)?.write_all(line.as_bytes());
+            let mut ids = ids.into_iter().peekable();
+            while ids.peek().is_some() {
+                let (mut batch, mut bytes) = (Batch { role: role.clone(), ids: Vec::new() }, 0);
+                while let Some((id, record)) = ids.next_if(|_| batch.ids.len() < BATCH_IDS && bytes < BATCH_BYTES) {
+                    bytes += id.len() + record.len();
+                    batch.ids.push((id, record));
+                }
+                lines += &(serde_json::to_string(&batch)? + "\n");
+            }
+        }
+        if !lines.is_empty() {
+            let written = File::options().append(true).create(true).open(&path)?.write_all(lines.as_bytes());
             written.with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(last)
@@ -163,7 +183,7 @@ impl Rebuild<'_, Cluster> {
 }
 
 /// Given the owner under whose name an id was kept, and its record: the record to send, if any.
-type Amend<'a> = &'a dyn Fn(&str, &[u8]) -> Option<Vec<u8>>;
+type Amend<'a> = &'a (dyn Fn(&str, &[u8]) -> Option<Vec<u8>> + Sync);
 
 /// Restores the ids that some sites answered for, or else all. Of equal ids, that of the first site is kept.
 /// Returns the cluster's roles. The ids of any others are left out.
@@ -182,6 +202,7 @@ pub fn restore(
     let mut all = Vec::from_iter(manifest.request_ids.iter().filter(|it| place(it).is_some()));
     // As in the old cluster, a site's own use of an id hides an inherited one.
     all.sort_by_key(|it| (place(it), it.site != it.owner));
+    let mut by_target = BTreeMap::<_, Vec<_>>::new();
     for RequestIds { site, owner, file, .. } in all {
         let topology = &cluster.topology;
         let mut targets = BTreeSet::from_iter([site, owner].into_iter().flat_map(|name| topology.writers(name)));
@@ -189,25 +210,54 @@ pub fn restore(
         if targets.is_empty() && (amend.is_none() || only_of.is_some()) {
             note!("warning: the request ids of {owner} are left out, since this cluster has no such site");
         }
-        for target in targets {
-            let sent = send((&backup.join(file), owner), &roles, &target, amend, cluster);
-            sent.with_context(|| format!("cannot restore the request ids of {owner} at {target}"))?;
-        }
+        targets.into_iter().for_each(|target| by_target.entry(target).or_default().push((owner, backup.join(file))));
     }
+    let sending = Sending { runtime: Runtime::new()?, roles: &roles, amend, progress: &cluster.progress };
+    let endpoints = &cluster.endpoints;
+    at_once(by_target, |(site, files)| {
+        files.into_iter().try_for_each(|(owner, path)| {
+            let sent = sending.send_file((&path, owner), &site, &endpoints.direct(&site)?);
+            sent.with_context(|| format!("cannot restore the request ids of {owner} at {site}"))
+        })
+    })?;
     Ok(roles)
 }
 
-fn send(
-    (path, owner): (&Path, &str),
-    roles: &BTreeSet<String>,
-    site: &str,
-    amend: Option<Amend>,
-    cluster: &Cluster,
+/// Does `work` for each of `inputs`, on a thread of its own.
+fn at_once<I: Send>(
+    inputs: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> anyhow::Result<()> + Sync,
 ) -> anyhow::Result<()> {
-    let (runtime, mut writer) = (Runtime::new()?, Writer::new(cluster.endpoints.direct(site)?, 0));
-    for line in BufReader::new(File::open(path)?).lines() {
-        let Batch { role, mut ids } = serde_json::from_str(&line?)?;
-        if let Some(amend) = amend {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(inputs.into_iter().map(|input| scope.spawn(|| work(input))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))
+    })
+}
+
+struct Sending<'a> {
+    runtime: Runtime,
+    roles: &'a BTreeSet<String>,
+    amend: Option<Amend<'a>>,
+    progress: &'a Progress,
+}
+
+impl Sending<'_> {
+    /// A file has no id with two different records, so its batches may arrive in any order.
+    fn send_file(&self, (path, owner): (&Path, &str), site: &str, target: &Target) -> anyhow::Result<()> {
+        let file = File::open(path)?;
+        let senders = file.metadata()?.len().div_ceil(BYTES_PER_SENDER).min(SENDERS_MAX) as usize;
+        let lines = Mutex::new(Some(BufReader::new(file).lines()));
+        let lock = || lines.lock().expect("nothing panics under this lock");
+        at_once(0..senders, |number| {
+            let (mut writer, next) = (Writer::new(target.clone(), number), || lock().as_mut()?.next());
+            let sent = std::iter::from_fn(next).try_for_each(|line| self.send(&line?, (owner, site), &mut writer));
+            sent.inspect_err(|_| *lock() = None)
+        })
+    }
+
+    fn send(&self, line: &str, (owner, site): (&str, &str), writer: &mut Writer) -> anyhow::Result<()> {
+        let Batch { role, mut ids } = serde_json::from_str(line)?;
+        if let Some(amend) = self.amend {
             let amended =
                 |text: &str| Some(format!("\\x{}", hex::encode(amend(owner, &hex::decode(text.get(2..)?).ok()?)?)));
             ids = ids.into_iter().filter_map(|(id, record)| Some((id, amended(&record)?))).collect();
@@ -218,11 +268,11 @@ fn send(
             array(ids.iter().map(|(id, _)| literal(id)), "text"),
             array(ids.iter().map(|(_, record)| literal(record)), "bytea")
         );
-        let id = cluster.progress.request_id(&format!("{site} {statement}"));
-        if !ids.is_empty() && roles.contains(role.as_str()) && !cluster.progress.is_done(&id) {
-            runtime.block_on(writer.write(&id, &statement, &[]))?;
-            cluster.progress.note_done(&id)?;
+        let id = self.progress.request_id(&format!("{site} {statement}"));
+        if !ids.is_empty() && self.roles.contains(role.as_str()) && !self.progress.is_done(&id) {
+            self.runtime.block_on(writer.write(&id, &statement, &[]))?;
+            self.progress.note_done(&id)?;
         }
+        Ok(())
     }
-    Ok(())
 }

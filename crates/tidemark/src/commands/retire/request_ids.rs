@@ -60,7 +60,7 @@ impl Backup {
         &self,
         (to, place): (&Target, usize),
         torn: &BTreeSet<Position>,
-        is_loaded: impl Fn(&str) -> bool,
+        is_loaded: impl Fn(&str) -> bool + Sync,
         cluster: &mut Cluster,
     ) -> anyhow::Result<()> {
         let (placement, sites) = (&to.placement, to.gathered[place].sites());

@@ -38,8 +38,8 @@ pub enum Wanted<'a> {
 pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) -> anyhow::Result<Manifest> {
     let cluster = Cluster::parse(&choice.file).context("cannot read the backup's cluster file")?;
     let placement = tidemark_plan::plan(&cluster).plan.placement;
-    // Only the catalog at the end says which rows are a table's, so all is read twice.
-    let catalog = tidemark_archive::restore(bucket, choice, &|_| Ok(()))?;
+    // Only the catalog at the end says which rows are a table's, so the logs are read twice.
+    let catalog = tidemark_archive::restore_some(bucket, choice, &|_| Some(LayoutId::SCHEMA), &|_| Ok(()))?;
     let ids = tidemark_sql::table_ids(&catalog)?;
     let mut engine = Rehearsal::reading(&placement, catalog);
     let mut manifest = Manifest::new(choice.position.to_string(), engine.texts(SCHEMA_QUERY, &[])?)?;
@@ -59,17 +59,16 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
         let ends = placement.authors(owner).iter().filter_map(|&site| choice.end_of(placement.site_name(site)));
         manifest.ends.extend(ends.min().map(|end| (placement.owner_name(owner).to_owned(), end.to_string())));
     }
-    let with_request_ids = matches!(wanted, Wanted::Lost { .. });
+    let is_lost = matches!(wanted, Wanted::Lost { .. });
     let id_of = |table: &Table| ids.get(&table.qualified_name()).copied().context("a table has no id");
     let tables: Vec<TableId> = manifest.tables.iter().map(id_of).collect::<Result<_, _>>()?;
 
-    let _ = std::fs::remove_dir_all(out);
-    std::os::unix::fs::DirBuilderExt::mode(&mut std::fs::DirBuilder::new(), 0o700).create(out)?;
+    make_anew(out)?;
     let identity = Identity { cluster: None, node: String::new(), placement: placement.spec().clone() };
     let merged = DataFolder::begin_filling(&out.join("merged"), &identity, MEMORY_BYTES)?;
     // A site that retired earlier may have written to one of the groups.
     let retired = placement.owners().filter(|owner| placement.is_retired(SiteId(owner.0)));
-    let issuers = BTreeSet::from_iter(retired.chain(owners.iter().copied()).filter(|_| with_request_ids));
+    let issuers = BTreeSet::from_iter(retired.chain(owners.iter().copied()).filter(|_| is_lost));
     let is_wanted = |Fragment { table, owner }| match table.layout {
         LayoutId::REQUESTS => issuers.contains(&owner),
         _ => owners.contains(&owner) && tables.contains(&table),
@@ -80,10 +79,12 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
         Ok(merged.store().write(&Batch { versions, ..Batch::default() })?)
     };
     let lacks = |id: &[u8]| Ok(is_wanted(Fragment::of(id)) && merged.store().get(id, Position::MAX)?.is_none());
-    tidemark_archive::restore(bucket, choice, &receipts::as_ids(write, lacks))?;
+    // Any owner may have receipts of the issuers.
+    let last_layout = |owner| (!owners.contains(&owner)).then_some(LayoutId::REQUESTS);
+    tidemark_archive::restore_some(bucket, choice, &last_layout, &receipts::as_ids(write, lacks))?;
 
     // A table that awaits its restore is closed at the heir too, and must not keep the others from being loaded.
-    let setting = if matches!(wanted, Wanted::Lost { .. }) { "SET tidemark.restoring = on; " } else { "" };
+    let setting = if is_lost { "SET tidemark.restoring = on; " } else { "" };
     let selection = |table: &Table| {
         let mut exact = pages::of_user_types(&manifest, table);
         // A column that becomes `text` would keep a packed value as it is.
@@ -122,6 +123,11 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
     drop(merged);
     std::fs::remove_dir_all(out.join("merged"))?;
     Ok(manifest)
+}
+
+fn make_anew(folder: &Path) -> std::io::Result<()> {
+    let _ = std::fs::remove_dir_all(folder);
+    std::os::unix::fs::DirBuilderExt::mode(&mut std::fs::DirBuilder::new(), 0o700).create(folder)
 }
 
 fn each_page(
