@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_base::{Access, Plan};
 use tidemark_core::{SchemaVersion, View};
-use tidemark_sql::Error;
+use tidemark_sql::{Error, has_unsure_keys};
 
 use crate::Backend;
 
@@ -25,6 +25,24 @@ pub async fn look_in_background<T: Send + 'static>(
 ) -> Option<T> {
     let backend = backend.clone();
     tokio::task::spawn_blocking(move || backend.read_newest(look)).await.ok()?.map(|(found, _)| found)
+}
+
+/// Whether any foreign key awaits a survey. It takes a look at every table to tell, so a no is kept until the schema changes.
+#[derive(Default)]
+pub struct UnsureKeys {
+    none_in: Option<SchemaVersion>,
+}
+
+impl UnsureKeys {
+    pub fn are_any(&mut self, backend: &Arc<dyn Backend>) -> bool {
+        let Some(view) = backend.view() else { return false };
+        if self.none_in.as_ref().is_some_and(|version| view.has_schema_version(version)) {
+            return false;
+        }
+        let has_none = backend.read_newest(has_unsure_keys).is_some_and(|(has_any, _)| !has_any);
+        self.none_in = view.schema_version(view.position()).filter(|_| has_none);
+        !has_none
+    }
 }
 
 /// Looks in the catalog less often once nothing has been found in it, and it has not changed, for some time.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_executor::{Call, Input, Program, Statement};
-use tidemark_sql::awaiting_cleanup;
+use tidemark_sql::{awaiting_cleanup, garbage};
 use tokio::time::sleep;
 
 use crate::Backend;
-use crate::looks::next_look;
+use crate::looks::{UnsureKeys, next_look};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// While a site is away each try is refused, and the wait doubles up to this.
@@ -18,10 +18,10 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// Never returns.
 pub async fn clean_up_schema(backend: Arc<dyn Backend>) {
-    let mut wait = Duration::ZERO;
+    let (mut wait, mut keys) = (Duration::ZERO, UnsureKeys::default());
     loop {
         next_look(LOOK_INTERVAL).await;
-        let found = backend.list(awaiting_cleanup);
+        let found = backend.list(if keys.are_any(&backend) { awaiting_cleanup } else { garbage });
         let view = backend.view().filter(|view| !found.is_empty() && view.plan().may_administer(view.site()));
         let Some(rank) = view.map(|view| view.plan().placement.rank(view.site())) else {
             wait = Duration::ZERO;

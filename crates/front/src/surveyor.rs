@@ -11,16 +11,16 @@ use tidemark_sql::{Survey, SurveyFinding};
 use tokio::sync::oneshot;
 
 use crate::Backend;
-use crate::looks::next_look;
+use crate::looks::{UnsureKeys, next_look};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Never returns.
 pub async fn survey_foreign_keys(backend: Arc<dyn Backend>) {
-    let mut findings = BTreeMap::new();
+    let (mut findings, mut keys) = (BTreeMap::new(), UnsureKeys::default());
     loop {
         next_look(LOOK_INTERVAL).await;
-        let due = backend.list(Survey::due);
+        let due = if keys.are_any(&backend) { backend.list(Survey::due) } else { Vec::new() };
         findings.retain(|survey, _| due.contains(survey));
         let new = Vec::from_iter(due.into_iter().filter(|survey| !findings.contains_key(survey)));
         for survey in new {

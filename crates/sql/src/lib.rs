@@ -82,7 +82,7 @@ pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use run::{Cut, Portion, Tally, Tap, take_changed_rows, take_counter_conflict};
 pub use sampling::Guesses;
 pub use spool::Spool;
-pub use survey::{Finding as SurveyFinding, Survey};
+pub use survey::{Finding as SurveyFinding, Survey, has_unsure_keys};
 pub use syntax::request_id::request_id_in;
 pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, needs_block, split, split_paying};
 pub use system::DATABASE_NAME;

@@ -227,6 +227,11 @@ pub fn completed_keys(access: &mut dyn Access) -> Result<Vec<Reference>> {
     Ok(completed)
 }
 
+/// If not, no survey is due and no key is completed.
+pub fn has_unsure_keys(access: &mut dyn Access) -> Result<bool> {
+    Ok(!unsure_keys(access)?.is_empty())
+}
+
 fn unsure_keys(access: &mut dyn Access) -> Result<Vec<Reference>> {
     let (catalog, mut unsure) = (&mut Catalog::new(access), Vec::new());
     for table in catalog.tables()? {
