@@ -51,14 +51,14 @@ which holds up their early writers for a lead. That was not tried.
 
 | seed | commit | what is known |
 | --- | --- | --- |
-| `--lines` 1200152407 | `0ccc6dbd` | A plain read of a group's rows was made to wait, while its three writers reseeded each other several times a second. It looks like [970001908](last-seeds.md). **Not traced to a cause.** |
+| `--lines` 1200152407 | `0ccc6dbd` | A plain read of a group's rows was made to wait, while its three writers reseeded each other several times a second. It looks like [970001908](last-seeds.md). [Mended](bugs/read_waits_for_gap_at_prepared_request_id.md). |
 | `--forward` 1200068618 | `0ccc6dbd` | A request wrote B's rows and a group's that B could not write just then. No site could run it. It got `55T03`, where the check wants `42501`. |
 | 1300000609 | `0ccc6dbd` | A write took 4.17 s with a limit of 4, beside a cut, slow disks and a change of placement. It committed after 3.2 s. What held its answer was not traced. |
 | `--mixed` 1100133209 | `4e4dea7e` | A read got `42P01` at a node that had been cut off since before the table was made. A node tries to catch up for a moment, and then goes by its old view. The check allows no such answer. |
 | `--mixed --unique` 1100131619, `--counters` 1100136616 | `4e4dea7e` | An entry of 5 or 6 kB passed its shrunken bound. A change of the schema is logged whole, as prepared, adopted and published. |
 | `--mixed` 1100185012, `--mixed --unique` 1100200212 | `4e4dea7e` | The same complaint, the second as a paused leader resumed. Their entries were not opened. |
 | `--carry` 1100142608 | `4e4dea7e` | After a minute with no fault, two standing fences trailed the time by 61 ms. **Not traced.** |
-| `--disks` 1100237284 | `9543d4ef` | One more holder that never catches up, with [the same tiny packets](last-seeds.md). |
+| `--disks` 1100237284 | `9543d4ef` | One more holder that never catches up, with [the same tiny packets](last-seeds.md). [Mended](bugs/reseed_waits_after_each_backlog.md), by another seed of that kind. |
 
 ## At the last commit
 

@@ -635,7 +635,7 @@ impl Frontier {
         (is_marked, keeps_fill): (bool, bool),
         grants: &mut Vec<Item>,
     ) {
-        let (site, present) = (self.site, self.present());
+        let (site, present, format) = (self.site, self.present(), self.changes.course.format);
         let inbox = self.inboxes.get_mut(writer);
         inbox.stream_id = Some(chunk.stream_id);
         (inbox.reseed, inbox.bookmark) = (Some(chunk.progress), chunk.bookmark.clone());
@@ -662,6 +662,12 @@ impl Frontier {
         inbox.receive_through(end.through, None, end.stamp);
         inbox.reseed_ledger(&current, end.through);
         inbox.last_update = [end.early_position, end.position];
+        // No mark or fence binds a request id, so a change of the schema may have prepared one before every snapshot that is kept.
+        let is_read =
+            |it: Fragment| it.table.layout != tidemark_base::LayoutId::REQUESTS && placement.receives(site, it);
+        inbox.promises.prepared.take_if(|rows| {
+            format >= tidemark_base::Format::THIRTEEN && !rows.spans.iter().map(Span::fragment).any(is_read)
+        });
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
         let stop = inbox.promises.stops(is_marked).min();
         // A stop on a copy that nobody reads yet may have been too old for that when it came. That copy's start moves instead.

@@ -84,31 +84,53 @@ fn a_reseeds_gap_starts_where_reads_were_stopped_and_not_at_a_fence_on_rows_that
         let mut frontier = Frontier::new(site, placement.rank(site));
         frontier.advance(Tick(100), placement.rank(site));
         frontier.inboxes.get_mut(writer).promises.fences = Arc::new(fences);
-        let end = ReseedEnd {
-            former_feeds: None,
-            deleted: None,
-            stamp: None,
-            through: StreamNumber(1),
-            position: at(200),
-            early_position: at(200),
-            promises: Promises::default(),
-            exact_from: at(150),
-            feeds: Vec::new(),
-        };
-        let chunk = ReseedChunk {
-            roll: None,
-            whole_under: None,
-            bookmark: None,
-            resumes: None,
-            sent: None,
-            stream_id: StreamId::new(Tick(1), 1),
-            progress: ReseedProgress { term: Term(1), base: StreamNumber(1), begun_at: None, chunk: 0 },
-            items: Vec::new(),
-            end: Some(end),
-            fences: None,
-            schema: Default::default(),
-        };
-        frontier.reseed(&placement, writer, &chunk, (false, false), &mut Vec::new());
+        frontier.reseed(&placement, writer, &whole_reseed(at), (false, false), &mut Vec::new());
         assert_eq!(frontier.inbox(writer).gap, Some((at(from), at(150))));
+    }
+}
+
+#[test]
+fn a_reseeds_gap_does_not_start_at_a_prepared_request_id() {
+    let (sites, standbys) = (["A", "B"].map(|site| (site.into(), 1)).into(), [("B".into(), "A".into())].into());
+    let placement = Placement::new(PlacementSpec { sites, standbys, ..PlacementSpec::default() });
+    let [site, writer] = Vec::from_iter(placement.sites())[..] else { unreachable!() };
+    let (at, owner) = (|tick| Position::start_of(Tick(tick), placement.rank(site)), placement.owner_of(writer));
+    let rows = Fragment { table: TableId { layout: LayoutId::PRIVATE, serial: 1 }, owner };
+    for (prepared, from) in [(Fragment::requests(owner), Position::end_of(Tick(50))), (rows, at(5).previous())] {
+        let mut frontier = Frontier::new(site, placement.rank(site));
+        frontier.advance(Tick(100), placement.rank(site));
+        Arc::make_mut(&mut frontier.changes).course.format = tidemark_base::Format::THIRTEEN;
+        let promises = &mut frontier.inboxes.get_mut(writer).promises;
+        promises.marks = Marks::all(Tick(50));
+        promises.prepared = Some(PreparedRows { position: at(5), spans: [prepared.span()].into() });
+        frontier.reseed(&placement, writer, &whole_reseed(at), (true, false), &mut Vec::new());
+        assert_eq!(frontier.inbox(writer).gap, Some((from, at(150))));
+    }
+}
+
+fn whole_reseed(at: impl Fn(u64) -> Position) -> ReseedChunk {
+    let end = ReseedEnd {
+        former_feeds: None,
+        deleted: None,
+        stamp: None,
+        through: StreamNumber(1),
+        position: at(200),
+        early_position: at(200),
+        promises: Promises::default(),
+        exact_from: at(150),
+        feeds: Vec::new(),
+    };
+    ReseedChunk {
+        roll: None,
+        whole_under: None,
+        bookmark: None,
+        resumes: None,
+        sent: None,
+        stream_id: StreamId::new(Tick(1), 1),
+        progress: ReseedProgress { term: Term(1), base: StreamNumber(1), begun_at: None, chunk: 0 },
+        items: Vec::new(),
+        end: Some(end),
+        fences: None,
+        schema: Default::default(),
     }
 }
