@@ -24,8 +24,8 @@ A resumed job is the same job on another member, so the question is what differs
 - **Tails** are in memory only. No bookmark is given until they have been sent, and it lists the copies that they served.
 - **A writer that has gone back.** The bookmark has its last record and that record's tenure.
 - **A holder that has gone back** to the middle of a reseed which later ended. The stream after its bookmark is then gone, though nothing says that it was cut short. `Outbox::has_gone_back` tells.
-- **Bales.** Each member cuts them at other receipts, so a place among them means nothing elsewhere. The scan goes back to the start of that issuer's receipts for that table and owner.
-  I found no order of them that members share and that can be read without sorting. So one issuer's receipts for one table still need one leader.
+- **Bales.** Each member cuts them at other receipts, so a place among them means nothing elsewhere. I first let the scan go back to the start of them, but a day of ids is as large as the table.
+  Positions will not do either, since a late bale may have an early receipt. So the receipts go in up to eight *slices* of their keys, each of which reads all the bales again. A new leader repeats one slice at most.
 
 A reseed that finds few rows closes a chunk every 100 ms, or it would leave no bookmark for minutes.
 
@@ -34,4 +34,5 @@ A reseed that finds few rows closes a chunk every 100 ms, or it would leave no b
 Changes of the *holder's* leader lost no progress, but each cost a second's wait for the repeat, and in one test the writes then outran the reseed. The window now goes out again at once.
 [A dropped chunk](bugs/reseed_waits_after_each_backlog.md) cost the same.
 
-Bookmarks are sent from format 13, since an older member would take a resumed chunk for a new beginning.
+Bookmarks are sent from format 13, since an older member would take a resumed chunk for a new beginning. At first a holder also refused them below that format.
+A seed with a small stream found the deadlock: a new site takes its format only with its first rows, and those may come by a reseed.

@@ -10,6 +10,6 @@
 
 **Siblings.** The change feeds that follow the rows, a refill, and a gathering. A fill or a reseed that a lost term had begun waited until the writer's term had passed that; its writer now numbers its chunks above the holder's, after 2 s with a majority.
 
-**Cost.** A key more in each chunk, and in the holder's pings meanwhile. It needs format 13. The scan of one issuer's baled receipts for one table still begins again.
+**Cost.** A key more in each chunk, and in the holder's pings meanwhile. It needs format 13. Bales of receipts are read up to nine times.
 
-**Test.** `tests/defects/limits/fill_begins_again_at_each_leader.py`, and `crates/simulator/tests/promises/resuming.rs`.
+**Test.** `tests/defects/limits/fill_begins_again_at_each_leader.py`, `tests/defects/disks/fill_waits_for_lost_term.py`, and `crates/simulator/tests/promises/resuming.rs`.

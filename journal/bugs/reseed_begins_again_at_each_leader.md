@@ -10,6 +10,6 @@
 
 **Siblings.** The reseed of a holder that has gone back, and its roll.
 
-**Cost.** A key more in each chunk, and in the holder's pings meanwhile. It needs format 13. The scan of one issuer's baled receipts for one table still begins again.
+**Cost.** A key more in each chunk, and in the holder's pings meanwhile. It needs format 13. Bales of receipts are read up to nine times.
 
-**Test.** `tests/defects/limits/reseed_begins_again_at_each_leader.py`, and `crates/simulator/tests/promises/resuming.rs`.
+**Test.** `tests/defects/limits/reseed_begins_again_at_each_leader.py`, `tests/defects/disks/reseed_of_old_disk_begins_again_at_each_leader.py`, and `crates/simulator/tests/promises/resuming.rs`.

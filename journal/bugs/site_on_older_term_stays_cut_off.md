@@ -9,6 +9,6 @@ A replaced leader could for a moment at most, and gets no more than any new lead
 
 Raising A's term to the one in B's reply was given up on paper: a captured node could then force elections at every other site.
 
-**Cost.** None, and no format changes. By reading, a fill or a reseed that a lost term had begun still waits until A's term has passed that.
+**Cost.** None, and no format changes. A fill or a reseed that a lost term had begun [goes on too](fill_begins_again_at_each_leader.md).
 
 **Test.** `tests/defects/disks/site_on_older_term_stays_cut_off.py`.

@@ -9,6 +9,7 @@ use tidemark_wire::compare::{Answer, Bookmark, Finding};
 use tidemark_wire::event::{Event, KeptCopy};
 
 use super::report::{CheckReport, CheckRequest, Mismatch, MismatchKind, table_name};
+use super::responder::SHARES_MAX;
 use super::walk::{Walk, is_informative};
 use super::{Effect, NodeState, QuestionIds};
 
@@ -20,7 +21,6 @@ const CROWDED_COST: u64 = 8;
 /// More walks than that share the steps, since most of a small owner's walk is waiting.
 const STEPS_MAX: u32 = 32;
 const STEPS_PER_WRITER_MAX: u32 = 8;
-pub(super) const SHARES_MAX: u32 = 32;
 const WALKS_MAX: usize = (STEPS_PER_WRITER_MAX * SHARES_MAX) as usize;
 
 pub(super) struct Pass {

@@ -7,7 +7,6 @@ use tidemark_base::{Fragment, Keys, LayoutId, Moment, NodeId, Position};
 use tidemark_wire::compare::{Answer, CompareMessage, Question, Verdict};
 
 use super::digest::{DigestJob, DigestResult, Task};
-use super::pass::SHARES_MAX;
 use super::report::{ComparisonStatus, Mismatch, MismatchKind};
 use super::{Effect, NodeState};
 use crate::rules::Read;
@@ -15,6 +14,8 @@ use crate::{DiskError, View};
 
 /// Waiting and running together, in whole steps. A holder of this site's rows asks about a few at a time, in all.
 const STEPS_MAX: u64 = 256;
+/// Into how many questions a step may be split.
+pub(super) const SHARES_MAX: u32 = 32;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]

@@ -69,7 +69,7 @@ impl Leader {
         };
         let follows_on = progress.follows(last_chunk, chunk.resumes.as_deref())
             && !(progress.chunk == 0 && fill.is_unshelving())
-            && self.knows_format_of(progress, chunk.bookmark.is_some() || chunk.resumes.is_some());
+            && (chunk.resumes.is_none() || self.format() >= Format::THIRTEEN);
         let is_due = is_due && !self.lacks_schema(chunk.schema);
         let must_drop = self.must_drop(host, &chunk.items) || !chunk.feed.is_empty() && self.takes_nothing(host);
         let is_full = progress.chunk > 0 && self.has_no_room_for(source, crate::site::Carrier::Fill, &chunk.items);

@@ -94,8 +94,7 @@ impl Leader {
         let (placement, inbox, progress) =
             (self.context.placement(), self.pending.frontier.inbox(writer), chunk.progress);
         let follows_on = progress.follows(inbox.reseed, chunk.resumes.as_deref())
-            && (chunk.resumes.is_none() || inbox.bookmark.is_some())
-            && self.knows_format_of(progress, chunk.bookmark.is_some() || chunk.resumes.is_some());
+            && (chunk.resumes.is_none() || inbox.bookmark.is_some() && self.format() >= Format::THIRTEEN);
         let is_genuine = inbox.stream_id.is_none_or(|stream_id| stream_id == chunk.stream_id)
             && placement.has_site(writer)
             && chunk.is_from(writer, placement);
@@ -185,11 +184,6 @@ impl Leader {
             true => !items.is_empty() && self.takes_nothing(host),
             false => progress.chunk > 0 && last < Some(progress),
         }
-    }
-
-    /// Whether every member could apply a chunk with this number.
-    pub(super) fn knows_format_of(&self, progress: ReseedProgress, has_bookmark: bool) -> bool {
-        progress.begun_at.is_none() && !has_bookmark || self.format() >= Format::THIRTEEN
     }
 
     /// Whether rows that were written under this change of the schema must wait until it has come. They will be sent again.

@@ -39,6 +39,33 @@ fn a_reseed_ends_although_its_window_is_more_than_its_holders_log_takes_at_once(
     reseed_while_writing(mix)
 }
 
+/// Such a site has no format yet.
+#[test]
+fn a_new_site_whose_first_rows_come_by_a_reseed_takes_them() -> Script {
+    let mut mix = Mix::quiet(Plan { relays: Default::default(), ..plan() });
+    mix.tuning.sizes.stream_bytes_max = 1000;
+    let mut cluster = Simulation::new(mix, 0)?;
+    let berths = cluster.place("berths", "TOP");
+    let mut ping = None;
+    // A tap cannot drop a message, so it repeats an earlier one.
+    cluster.tap(move |from, to, message| match format!("{message:?}") {
+        _ if (from.site, to.site) != (TOP, MIDDLE) => {}
+        shown if shown.contains("Packet(") => *message = ping.clone().expect("a stream follows a ping"),
+        shown if shown.contains("Ping(") => ping = Some(message.clone()),
+        _ => {}
+    });
+    cluster.run_for(millis(3000))?;
+    for key in 0..40 {
+        cluster.submit(members(TOP)[0], vec![Op::Put { place: berths, key, padding: 100 }])?;
+        cluster.run_for(millis(30))?;
+    }
+    cluster.run_for(millis(6000))?;
+    cluster.tap(|_, _, _| {});
+    assert!(cluster.run_until(millis(20_000), |it| it.count_versions(members(MIDDLE)[0], berths) > 0)?);
+    assert!(cluster.coverage().count(Path::Reseeded) > 0);
+    Ok(())
+}
+
 /// Its new leader goes by a plan with no relays, and so gives no key for them. The stream then takes another way, and goes back.
 #[test]
 fn a_holder_that_returns_with_a_new_leader_skips_no_record_that_was_trimmed_meanwhile() -> Script {

@@ -113,35 +113,24 @@ fn a_fill_and_its_feed_outlast_the_leaders_of_either_site() -> Script {
     Ok(())
 }
 
-/// LOW has fallen off the stream of TOP's berths, or has gone back to disks from before them.
-fn begin_reseed(has_gone_back: bool) -> Result<(Simulation, Place), Violation> {
+/// LOW has fallen off the stream of TOP's berths.
+fn begin_reseed() -> Result<(Simulation, Place), Violation> {
     let mut mix = with_small_steps(mix());
     mix.tuning.sizes.stream_bytes_max = 40_000;
-    mix.tuning.timeouts.wait_max = millis(1000);
     let mut cluster = start_with(mix)?;
     let berths = cluster.place("berths", "TOP");
-    if has_gone_back {
-        members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::BackUp(node)))?;
-    } else {
-        cluster.separate(members(LOW), everyone_but(LOW))?;
-    }
+    cluster.separate(members(LOW), everyone_but(LOW))?;
     load(&mut cluster, berths)?;
     cluster.run_for(millis(15_000))?;
-    for node in members(LOW).into_iter().filter(|_| has_gone_back) {
-        cluster.inject(Fault::Crash(node))?;
-    }
-    for node in members(LOW).into_iter().filter(|_| has_gone_back) {
-        cluster.inject(Fault::Start(node, Return::Old))?;
-    }
     cluster.heal()?;
-    cluster.inject(Fault::LongLine(LOW, millis(200)))?;
+    cluster.inject(Fault::LongLine(LOW, millis(120)))?;
     Ok((cluster, berths))
 }
 
 #[test]
 fn a_reseed_outlasts_the_leaders_of_either_site() -> Script {
-    for (sites, has_gone_back) in [(&[TOP][..], false), (&[LOW], false), (&[TOP, LOW], false), (&[TOP], true)] {
-        let (mut cluster, berths) = begin_reseed(has_gone_back)?;
+    for sites in [&[TOP][..], &[LOW], &[TOP, LOW]] {
+        let (mut cluster, berths) = begin_reseed()?;
         outlast_leaders(&mut cluster, sites, keep_writing(berths), |cluster| {
             let streams = cluster.leader(TOP).and_then(|it| cluster.status(it)).map(|it| it.leading.streams);
             streams.iter().flatten().any(|it| it.holder == "LOW" && it.reachable && it.unconfirmed < 3)
@@ -149,23 +138,6 @@ fn a_reseed_outlasts_the_leaders_of_either_site() -> Script {
         })?;
         assert_copied(cluster, berths, LOW)?;
     }
-    Ok(())
-}
-
-/// The holder has had chunks of a term that the writer's disks have lost, with no record.
-#[test]
-fn a_fill_goes_on_after_its_source_has_gone_back_to_an_earlier_term() -> Script {
-    let (mut cluster, notes) = begin_fill()?;
-    assert!(cluster.run_until(millis(20_000), |it| it.count_versions(members(MIDDLE)[0], notes) > 20)?);
-    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::BackUp(node)))?;
-    for _ in 0..6 {
-        cluster.inject(Fault::HandOver(cluster.roles(TOP)[0]))?;
-        cluster.run_for(millis(700))?;
-    }
-    assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Fill)));
-    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
-    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Old)))?;
-    assert!(cluster.run_until(millis(40_000), |it| it.stage_at(MIDDLE) > Some((1, Stage::Fill)))?);
     Ok(())
 }
 

@@ -23,6 +23,7 @@
 mod attempts;
 mod roll;
 mod scan;
+mod slices;
 mod window;
 
 use bytes::Bytes;

@@ -149,6 +149,34 @@ fn a_reseed_brings_the_receipts_that_its_writer_has_in_bales() {
     assert_eq!(it.repeat("K", 0, MANY), only("!55T05"));
 }
 
+/// The receipts alone take 30 s, and a leader lasts 7.
+#[test]
+fn a_fill_of_receipts_outlasts_leaders_whose_bales_differ() {
+    let file = FILE.replace("P = 1", "P = 3");
+    let mut mix = Mix::quiet(plan_of(&file));
+    (mix.tuning.sizes.step_versions_max, mix.tuning.upkeep.fill_rows_per_second) = (64, 100);
+    let mut it = Sessions::start_on(mix, "P", &["P"]);
+    it.sell(0..MANY);
+    let (writer, holder) = (it.port("P"), it.port("L"));
+    let stack = Stack::of(&it.receipts("P", 0)[1][0].0).unwrap();
+    it.cluster.store(NodeId { site: writer, member: 1 }).unbale(stack);
+    let mut plan = it.cluster.plan_in_force(holder);
+    let mut spec = plan.placement.spec().clone();
+    spec.report_copies.get_mut("pools").unwrap().get_mut("P").unwrap().insert("L".into());
+    plan.placement = plan.placement.followed_by(spec);
+    let number = it.cluster.change_plan(it.port("H"), &plan);
+    let mut leaders = 0;
+    while !it.cluster.run_until(millis(7000), |it| it.stage_at(holder) > Some((number, Stage::Fill))).unwrap() {
+        leaders += 1;
+        assert!(leaders < 40, "the fill does not end");
+        let leader = it.cluster.leader(writer).unwrap();
+        it.cluster.inject(Fault::Kill(leader)).unwrap();
+        it.cluster.inject(Fault::Start(leader, Return::Intact)).unwrap();
+    }
+    let keys = |site| BTreeSet::from_iter(it.receipts(site, 0).into_iter().flatten().map(|(key, _)| key));
+    assert!(leaders > 3 && keys("L").len() as u64 == MANY && keys("L") == keys("P"), "{leaders}, {}", keys("L").len());
+}
+
 #[test]
 fn a_standby_and_a_port_that_forwards_keep_rows_from_the_start() {
     for rest in ["standby.P = 'K'", "accepts_writes.P = ['K']"] {
@@ -217,9 +245,10 @@ fn a_backup_without_the_port_is_given_every_id_in_its_bales() {
         let replies = it.ask(session, &query);
         assert!(!replies.contains('!'), "{replies}");
         let rows = Vec::from_iter(replies.split(['[', ']']).filter_map(|row| row.strip_prefix("\\x")?.split_once(' ')));
-        let Some((place, _)) = rows.last() else { break };
+        // One call gives them all, so this goes on from a place in the middle.
+        let Some((place, _)) = rows.get(MANY as usize / 2).or(rows.last()) else { break };
         (after, pages) = (format!("\\x{place}"), pages + 1);
-        ids.extend(rows.iter().map(|(_, id)| id.to_string()));
+        ids.extend(rows.iter().filter(|(at, _)| at <= place).map(|(_, id)| id.to_string()));
     }
     assert!(pages > 1 && ids == (0..MANY).map(id).collect(), "{} ids in {pages} pages", ids.len());
     assert_eq!(it.receipts("H", 0)[0].len(), 0);

@@ -11,10 +11,13 @@ use tidemark_base::{Fragment, Operation, Placement, Position, SiteId, Span};
 use tidemark_wire::bookmark::ScanPlace;
 use tidemark_wire::stream::Write;
 
-use crate::{DiskError, Stack, Store, Version, unpack_bale};
+use super::slices::Slices;
+use crate::{DiskError, Stack, Store, Version};
 
 /// A row's versions that are not wanted are stepped over up to this many, and then a seek is cheaper.
 const SKIPPED_MAX: usize = 8;
+/// It takes as long to unpack this much of a bale as to read and send one version.
+const BALE_BYTES_A_VERSION: usize = 256;
 
 /// How much one step may read, or has read.
 #[derive(Clone, Copy)]
@@ -51,8 +54,8 @@ pub(in crate::leader) struct Scan {
     whose: Whose,
     since: Position,
     next: ScanPlace,
-    /// Whether `next` may have been found in another member's store.
-    is_resumed: bool,
+    /// While `next` is among receipts of which some may be in bales.
+    slices: Option<Slices>,
     /// How much the last step read.
     pub read: StepSize,
 }
@@ -68,12 +71,23 @@ struct Step<'a> {
     found: Vec<(Position, Write)>,
     versions_read: usize,
     bytes_read: usize,
-    failure: Option<DiskError>,
+    /// The bales, which are mostly read for a few of their receipts.
+    bytes_skimmed: usize,
 }
 
 impl Scan {
     pub fn new(whose: Whose, since: Position, next: ScanPlace) -> Self {
-        Self { whose, since, read: StepSize { versions: 0, bytes: 0 }, next, is_resumed: true }
+        let mut scan = Self { whose, since, read: StepSize { versions: 0, bytes: 0 }, next, slices: None };
+        // The place may be from a store that has these receipts as rows.
+        let key = scan.next.key().filter(|key| key.len() >= Fragment::BYTES);
+        if let Some((stack, key)) = key.and_then(|key| Some((Stack::of(key)?, key.clone()))) {
+            scan.next = scan.begin_slices(stack, &key);
+        }
+        scan
+    }
+
+    fn begin_slices(&mut self, stack: Stack, from: &Bytes) -> ScanPlace {
+        ScanPlace::Rows(self.slices.insert(Slices::new(stack, from, self.since)).start())
     }
 
     pub fn place(&self) -> ScanPlace {
@@ -94,9 +108,7 @@ impl Scan {
         size: StepSize,
         is_wanted: &dyn Fn(Fragment) -> bool,
     ) -> Result<Vec<(Position, Write)>, DiskError> {
-        if std::mem::take(&mut self.is_resumed) {
-            self.allow_for_bales(store)?;
-        }
+        self.slices.take_if(|slices| !is_wanted(slices.stack.fragment));
         let mut step = Step {
             placement,
             is_wanted,
@@ -107,44 +119,46 @@ impl Scan {
             found: Vec::new(),
             versions_read: 0,
             bytes_read: 0,
-            failure: None,
+            bytes_skimmed: 0,
         };
         while !step.is_spent() {
-            self.next = match &self.next {
-                ScanPlace::Rows(start) => self.read_rows(store, start.clone(), &mut step)?,
+            if let Some(slices) = self.slices.as_mut().filter(|slices| slices.end_of_rows().is_none()) {
+                let receipts_min = size.versions.saturating_mul(size.versions);
+                slices.read_bales(store, receipts_min, &mut |bytes, receipts| step.take_baled(bytes, receipts))?;
+                continue;
+            }
+            self.next = match self.next.clone() {
+                ScanPlace::Rows(start) => self.read_rows(store, start, &mut step)?,
                 ScanPlace::Versions(key, before) => {
-                    let older = store.get(key, before.previous())?.filter(|older| older.position < *before);
-                    older.and_then(|older| step.take(key, older)).map_or_else(|| after(key), |at| resume(key, at))
+                    let older = store.get(&key, before.previous())?.filter(|older| older.position < before);
+                    older.and_then(|older| step.take(&key, older)).map_or_else(|| after(&key), |at| resume(&key, at))
                 }
                 ScanPlace::Finished => break,
             };
         }
-        self.read = StepSize { versions: step.versions_read, bytes: step.bytes_read };
-        step.failure.map_or(Ok(step.found), Err)
+        // The pace is meant for the holder and the line, which get nothing of what is only skimmed.
+        let versions = step.versions_read + step.bytes_skimmed / BALE_BYTES_A_VERSION / 32;
+        self.read = StepSize { versions, bytes: step.bytes_read };
+        Ok(step.found)
     }
 
-    /// Each member bales its receipts in its own time. So a place among them holds here only if they are all rows.
-    fn allow_for_bales(&mut self, store: &dyn Store) -> Result<(), DiskError> {
-        let key = self.next.key().filter(|key| key.len() >= Fragment::BYTES);
-        let Some(stack) = key.and_then(|key| Stack::of(key)) else { return Ok(()) };
-        store.versions(&stack.bales(), &mut |_, _| {
-            self.next = ScanPlace::Rows(stack.span().start);
-            ControlFlow::Break(())
-        })
-    }
-
-    fn read_rows(&self, store: &dyn Store, start: Bytes, step: &mut Step) -> Result<ScanPlace, DiskError> {
+    fn read_rows(&mut self, store: &dyn Store, start: Bytes, step: &mut Step) -> Result<ScanPlace, DiskError> {
         let (mut next, mut row, mut skipped) = (ScanPlace::Finished, Vec::new(), 0);
         // The position of the row's last version, for as long as older ones are wanted.
-        let mut wanted_before = None;
+        let (mut wanted_before, mut baled) = (None, None);
+        let end = self.slices.as_ref().and_then(Slices::end_of_rows).cloned();
         store.versions(
-            &Span { start, end: Bytes::from_static(&[u8::MAX; Fragment::BYTES]) },
+            &Span { start, end: end.clone().unwrap_or(Bytes::from_static(&[u8::MAX; Fragment::BYTES])) },
             &mut |key, version| {
                 if key != row {
                     let fragment = Fragment::of(key);
                     if !(step.is_wanted)(fragment) {
                         step.count(key, &version);
                         next = ScanPlace::Rows(fragment.span().end);
+                        return ControlFlow::Break(());
+                    }
+                    baled = Stack::of_bale(key);
+                    if baled.is_some() {
                         return ControlFlow::Break(());
                     }
                     key.clone_into(&mut row);
@@ -167,13 +181,21 @@ impl Scan {
                 ControlFlow::Continue(())
             },
         )?;
-        Ok(next)
+        Ok(match (baled, next, end) {
+            (Some(stack), ..) => self.begin_slices(stack, &stack.span().start),
+            (None, ScanPlace::Finished, Some(end)) => {
+                self.slices = self.slices.take().and_then(Slices::advance);
+                ScanPlace::Rows(end)
+            }
+            (None, next, _) => next,
+        })
     }
 }
 
 impl Step<'_> {
     fn is_spent(&self) -> bool {
-        self.versions_read >= self.size.versions || self.bytes_read >= self.size.bytes
+        self.versions_read + self.bytes_skimmed / BALE_BYTES_A_VERSION >= self.size.versions
+            || self.bytes_read >= self.size.bytes
     }
 
     fn count(&mut self, key: &[u8], version: &Version) {
@@ -181,21 +203,15 @@ impl Step<'_> {
         self.bytes_read += key.len() + version.value.as_ref().map_or(0, Bytes::len);
     }
 
+    fn take_baled(&mut self, bale_bytes: usize, receipts: Vec<(Bytes, Version)>) -> ControlFlow<()> {
+        self.bytes_skimmed += bale_bytes;
+        receipts.into_iter().for_each(|(key, version)| _ = self.take(&key, version));
+        if self.is_spent() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
     /// Keeps `version` if the holder may lack it. Returns its position if the holder may need older ones too.
     fn take(&mut self, key: &[u8], version: Version) -> Option<Position> {
         self.count(key, &version);
-        if let Some(stack) = Stack::of_bale(key) {
-            #[cfg(debug_assertions)]
-            if crate::Mistake::ScanSkipsBales.is_planted() {
-                return None;
-            }
-            match (version.position >= self.since).then(|| unpack_bale(stack, &version)) {
-                Some(Ok(receipts)) => receipts.into_iter().for_each(|(key, version)| _ = self.take(&key, version)),
-                Some(Err(error)) => self.failure = Some(error),
-                None => {}
-            }
-            return None;
-        }
         let Version { position, number, value } = version;
         if self.whose.includes(self.placement, Fragment::of(key), position) && position >= self.since {
             let operation = if value.is_some() { Operation::Update } else { Operation::Delete };
