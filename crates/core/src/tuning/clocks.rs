@@ -25,8 +25,11 @@ pub struct ClockTuning {
     pub overlap_min: f32,
     /// Whether an entry goes at first only to as many members as its commit needs (`consensus/src/thrift.rs`). Tests compare the two.
     pub is_thrifty: bool,
-    /// How long a site may hold its clock at a tide for its transactions to have their turn.
+    /// How long a site may hold a clock at a stop for its transactions to have their turn.
     pub hold_max: Duration,
+    /// The same at a tide, and the longest period unless the links call for more. Once rounds take longer, writes miss their tides and
+    /// the clocks fall behind. A write may wait for two periods, which must end before it is refused.
+    pub tide_hold_max: Duration,
     /// How long before the last upstream mark is due a site goes to the tide, if this many transactions wait for it.
     pub head_start: Duration,
     pub head_start_from: usize,
@@ -50,6 +53,7 @@ impl Default for ClockTuning {
             overlap_min: 0.3,
             is_thrifty: true,
             hold_max: Duration::from_millis(600),
+            tide_hold_max: Duration::from_millis(800),
             head_start: Duration::from_millis(40),
             head_start_from: 48,
             interest_max: Duration::from_secs(30),

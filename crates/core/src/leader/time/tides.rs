@@ -64,7 +64,7 @@ impl Tides {
         Self {
             next: timetable.tide_after(clock),
             timetable,
-            hold_max: context.tuning.clocks.hold_max,
+            hold_max: context.tuning.clocks.tide_hold_max,
             last: Tick(0),
             has_head_start: false,
             reached_at: None,

@@ -41,7 +41,7 @@ impl Timetable {
         Self {
             periods_max,
             epoch: periods_max * micros(period),
-            period_max: micros(tuning.clocks.hold_max.max(2 * period)),
+            period_max: micros(tuning.clocks.tide_hold_max.max(2 * period)),
             step: micros(tuning.clocks.idle_mark_interval),
             fine_step: micros(tuning.clocks.mark_interval),
             notice: tuning.timeouts.stall,
