@@ -23,7 +23,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Which reads of a counter are exact](tested-numbers.md)
 - [What a statement in a block costs](a-statement-in-a-block.md), and [its floor and its layers](the-layers-of-a-statement.md)
 - [The door: overload waits before it begins](the-door.md)
-- [One door, which holds back only those who fill a stage](one-door.md)
+- [One door, which holds back only those who fill a stage](one-door.md); [blocks beside a starved port](blocks-beside-a-starved-port.md), and [longer holds at tides](longer-holds-at-tides.md)
 - [Three workloads that tip over](tipping-over.md)
 - [Overload, on one core](overload-on-one-core.md)
 - [A crowded row goes to the next block ahead of the log](handing-over-a-row.md)

@@ -78,7 +78,7 @@ In the last pair, 62,000 blocks waited for a window in the new build, and 169,00
 | The first, and a block whose window is refused or times out gets `53T01` | **25, 42, 34%** | **758, 944, 832** | 2,144, 2,594, 2,360 |
 | `d35c3701` | 23% | 986 | 12,445 |
 
-One more run of the first row was cut off. The retries can be ended, which halves the others' waits, but as many are refused unless the last cure is used. That one also refuses a lone block beside a slow or lost partner, which commits today. So **none of these is kept.**
+One more run of the first row was cut off. The retries can be ended, which halves the others' waits, but as many are refused unless the last cure is used. That one also refuses a lone block beside a slow or lost partner, which commits today. So **none of these was kept,** and [the cure came later](blocks-beside-a-starved-port.md).
 We had blamed the longer wait of the clock, and the fourth row speaks against that. The second suggests that the loss came with the earlier fixes to locks and leases, but it is one run, of another kind of build than the last.
 
 ## What stands in the way

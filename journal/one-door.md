@@ -27,6 +27,16 @@ In two runs of 120 seeds nothing was refused at 80% of the best, no light kind o
 The slow kinds were then counted for only 3 and 4 s, and are now for 10. **On the last build 117 of the 120 pass,** so the long form fails. All three have such a hub: seed 64 does 87% of its best, 66 has a limit left after 3 s, and 101 refuses 46 blocks over a second after its surge.
 Since doors have gone by all of the leader's work, and waits have had bounds, 116 pass. Seed 64 is as it was, and 17 has a limit left. At the onset of their surges, 22 and 102 keep a light write for 1.05 and 0.62 s, where 0.6 is allowed.
 
+**The test has its first limits again:** 3 and 4 s of counting, and 2 s to recover, as in the tests that it replaced. Four of 120 seeds then failed, for three reasons.
+
+| seeds | why | the change |
+| --- | --- | --- |
+| 18, 118: a light write waited 0.62 and 0.76 s | A stall at the onset left a clump, and the doors stayed open for a whole spell more. | Half of the work that waits at the leader counts towards its spell. |
+| 17: a limit was left | Its backlog took 1.5 s, and the limit 0.6 s more. | A limit ends 0.4 s after the last wait. With 0.3, seed 93 and a case failed. |
+| 65: 89% of the best | The limit swings between 5 and 30 at a hub that stalls. | None. A least stay of 100 ms, or refusing for longer, made other seeds worse. |
+
+119 of the 120 now pass, and 65 does so by its timing. **Seed 105 fails:** beside stalls of 196 ms, a block at a load that fits takes 526 ms, where 500 are allowed. It took 484 before.
+
 ## What each change gains
 
 One run each. The real machine was shared, and its speed drifted by 40%.

@@ -2,8 +2,8 @@
 
 This is the place for what has been seen or suspected, and has no script yet. The open bugs that have one are in the [README](../README.md#known-issues) and [the manual](../docs/known-issues.md).
 
-- **`simulate --sql --seed 3258` at `03f6e0a8`, and `--mixed --seed 1145` at `4ad443d1`: a block keeps losing.** In the first, a second try loses at its `FOR UPDATE` on a group's row, so the third lacks a later write. The second was not traced.
-- The long form of the simulator's test of overload fails seeds 17, 22, 64 and 102 of 120, at `d3af79bf`. They were not traced.
+- **`simulate --sql --seed 3258` at `03f6e0a8`, and `--mixed --seed 1145` at `4ad443d1`: a block keeps losing.** The first is taken for [a cause that is fixed](bugs/second_try_loses_before_its_commit.md), but that seed was not run with the fix. The second was not traced.
+- The long form of the simulator's test of overload fails [seed 105 of 120](one-door.md#what-the-simulator-asserts).
 - By reading, DDL under a loop over a table that is joined `ON false` gets `55006`, where PostgreSQL passes it.
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.
 - **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.

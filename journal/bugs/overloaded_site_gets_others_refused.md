@@ -12,5 +12,6 @@ Since blocks wait for a window and hold no clock for long, five runs on three co
 Since new blocks wait at [the door](../the-door.md), three runs on four cores had only `53T01`. It stays open until it has also passed on a busy machine, since a surge's first second is not held back.
 It does not: with four such ports on one core, 2 runs of 11 pass. [Two changes to the door made it worse](../what-refuses-a-block.md#what-it-costs), of which one is taken out and the other narrowed.
 With [one door](../one-door.md), two runs of three passed on shared cores, and the third had 46 of `55T02`.
+Since [a late clock no longer stands for a late partner in a crowd](../blocks-beside-a-starved-port.md), four runs of four passed, on six shared cores. It has not been run with four such ports on one core.
 
 **Test.** `tests/defects/core/overloaded_site_gets_others_refused.py`, which is expected to fail.

@@ -87,8 +87,8 @@ def judge(records: list[Record], best: float) -> Iterator[str]:
         yield f"in the surge the hub does {share:.0%} of its best"
     if any(it.error and (it.kind, it.error) != ("book", "53T01") for it in records):
         yield "not only the hub's bookings are refused, or not only as overload"
-    if any(it.error or it.wait > 0.5 for it in records if it.due >= SURGE_UNTIL + 3):
-        yield "something is held back 3 s after the surge"
+    if any(it.error or it.wait > 0.5 for it in records if it.due >= SURGE_UNTIL + 2):
+        yield "something is held back 2 s after the surge"
 
 
 def main() -> int:

@@ -11,10 +11,8 @@ use bytes::Bytes;
 use tidemark_base::{Moment, Plan, Workload};
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Queueing, Refusal, Request, View, Wait};
 use tidemark_executor::Call;
-use tidemark_session::door::{Door, NeedsBeats, Probe, Visitor};
-use tidemark_session::{
-    Cancelled, Coroutine, Host, Interruption, Location, Login, Metric, Ran, Session, StatementShape, Submission,
-};
+use tidemark_session::door::{Door, NeedsBeats, Probe, Visitor, Wording};
+use tidemark_session::{Cancelled, Coroutine, Host, Interruption, Location, Login, Metric, Ran, Session, Submission};
 use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, Timestamp, sqlstate};
@@ -369,7 +367,7 @@ impl Host for Connection {
         }
     }
 
-    fn enter(&mut self, kind: StatementShape, is_under_way: bool) -> bool {
+    fn enter(&mut self, kind: Wording, is_under_way: bool) -> bool {
         self.visitor.enter(|| self.front.backend.now(), kind, is_under_way)
     }
 

@@ -13,6 +13,7 @@ mod kind;
 mod line;
 mod probes;
 mod state;
+mod wording;
 
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -27,7 +28,7 @@ use self::line::Ticket;
 pub use self::probes::Probe;
 use self::probes::Probes;
 use self::state::{Key, Place, State};
-use crate::StatementShape;
+pub use self::wording::Wording;
 
 /// One node's.
 #[derive(Default)]
@@ -101,9 +102,9 @@ impl Visitor {
     }
 
     /// Says whether the transaction may go on, as one that `goes_first` always may. Otherwise it is [in line](Self::poll_turn).
-    pub fn enter(&mut self, now: impl FnOnce() -> Moment, shape: StatementShape, goes_first: bool) -> bool {
+    pub fn enter(&mut self, now: impl FnOnce() -> Moment, wording: Wording, goes_first: bool) -> bool {
         if let Standing::Outside = self.standing {
-            self.standing = match self.door.state.lock().enter(now, Some((self.role, shape)), goes_first) {
+            self.standing = match self.door.state.lock().enter(now, Some((self.role, wording)), goes_first) {
                 Ok(place) => Standing::Inside(place),
                 Err((key, ticket)) => Standing::InLine(key, ticket),
             };

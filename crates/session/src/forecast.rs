@@ -25,6 +25,7 @@ use tidemark_sql::setting::{BUSY_COLUMNS, COUNTERS, changed};
 
 use crate::habits::Habits;
 use crate::transaction::Rehearsal;
+use crate::window_demand::WindowDemand;
 
 /// Bounds each table. A rehearsal has at most 16 KiB of statements.
 const ENTRIES_MAX: usize = 512;
@@ -43,6 +44,7 @@ const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Forecast {
     pub(crate) habits: Habits,
+    pub(crate) window_demand: WindowDemand,
     losers: Mutex<FxHashMap<BlockKind, Loser>>,
     /// How many blocks in a row have only read.
     readers: Mutex<FxHashMap<StatementShape, u8>>,
@@ -201,6 +203,7 @@ mod tests {
             is_whole: true,
             rows: Vec::new(),
             lease: Duration::ZERO,
+            is_prompt: false,
             uses: None,
         });
         let lose = || forecast.note_loss(kind, rehearsal.clone(), now);

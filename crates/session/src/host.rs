@@ -15,7 +15,7 @@ use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, SqlState, Timestamp};
 
-use crate::StatementShape;
+use crate::door::Wording;
 use crate::memory::ClientPools;
 use crate::protocol::{Frame, Hangup};
 use crate::settings::Settings;
@@ -125,7 +125,7 @@ pub trait Host {
 
     /// Whether the site has room for a block or a write, whose `kind` is its first statement's. It always has for one that
     /// `is_under_way`, or has entered before. If not, [`Self::wait_at_door`] must follow.
-    fn enter(&mut self, kind: StatementShape, is_under_way: bool) -> bool;
+    fn enter(&mut self, kind: Wording, is_under_way: bool) -> bool;
 
     /// Says whether room was found. If not, the transaction is refused as overload.
     async fn wait_at_door(&mut self, time_max: Option<Duration>) -> Result<bool, Cancelled>;

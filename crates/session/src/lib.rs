@@ -60,9 +60,9 @@ mod stream;
 mod transaction;
 mod validation;
 mod watch;
+mod window_demand;
 
 pub use forecast::Forecast;
-pub use forecast::StatementShape;
 pub use forwarding::Forwarded;
 pub use hearing::Hearing;
 pub use host::{Cancelled, Coroutine, Host, Interruption, Location, Metric, Shared, Submission};

@@ -11,6 +11,7 @@ use tidemark_core::{Refusal, View};
 use tidemark_executor::{Answer, Statement};
 use tidemark_sql::Tag;
 
+use crate::door::Wording;
 use crate::forecast::{BlockKind, Forecast, StatementShape};
 use crate::transaction::{Cause, Conclusion, Ending, Remedy, RetryHint, Transaction};
 
@@ -112,8 +113,8 @@ impl Retries {
     }
 
     /// Of the open transaction's first statement.
-    pub fn shape(&self) -> Option<StatementShape> {
-        self.open.as_ref().map(|open| StatementShape::of(&open.first))
+    pub fn wording(&self) -> Option<Wording> {
+        self.open.as_ref().map(|open| Wording::of(&open.first))
     }
 
     /// The open block is about to commit.

@@ -738,7 +738,10 @@ impl<H: Host> Runner<H> {
     /// Waits at the leader for the block's window, unless that is not worth it. The statement keeps half of its time to do without.
     async fn await_window(&mut self, awaiting: AwaitingWindow, limit: &mut TimeLimit) -> State {
         let now = self.host.now();
-        if self.queue_id.is_some() || !self.host.view().is_some_and(|view| awaiting.is_worth_it(&view, now)) {
+        let is_in_crowd = self.shared.forecast.window_demand.note(now);
+        if self.queue_id.is_some()
+            || !self.host.view().is_some_and(|view| awaiting.is_worth_it(&view, now, is_in_crowd))
+        {
             return awaiting.resume_without_window();
         }
         let timeout = Some(limit.left(now).map_or(WINDOW_TIME_MAX, |left| WINDOW_TIME_MAX.min(left / 2)));
@@ -746,7 +749,7 @@ impl<H: Host> Runner<H> {
         let submission = self.submit(awaiting.request(id), TimeLimit { began: now, timeout }).await;
         self.queue_id = matches!(submission.outcome, Outcome::Finished(_)).then_some(id);
         limit.restart_defaults(self.host.now());
-        awaiting.resume(submission, self.host.now())
+        awaiting.resume(submission, self.host.now(), is_in_crowd && timeout == Some(WINDOW_TIME_MAX))
     }
 
     async fn validate(&mut self, indexes: &[Validation], limit: &mut TimeLimit) -> Result<Verdicts> {

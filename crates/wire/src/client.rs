@@ -67,6 +67,9 @@ pub struct Request {
     /// leader's thread, since all of a queue's workers read its head.
     #[n(29)]
     pub has_claims: Option<()>,
+    /// With the lease of a last try: its client was prompt in the try before.
+    #[n(30)]
+    pub is_prompt: Option<()>,
     /// The other site at which it is to run. Only its [`Terms`](crate::forwarding::Terms) go with its program.
     #[cbor(skip)]
     pub forward_to: Option<SiteId>,

@@ -132,6 +132,7 @@ impl Terms {
             sender: _,
             forward_to: _,
             unused: _,
+            is_prompt: _,
         } = request;
         (program, Self { freshness, timeout, awaits_standby, holds_writes: (!yields).then_some(()) })
     }

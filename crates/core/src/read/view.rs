@@ -134,9 +134,11 @@ impl View {
         self.frontier.has_late_lane() && self.other_writers(fragment).any(is_exact)
     }
 
-    /// Whether its writers' late marks come as they should.
-    pub fn keeps_up_with(&self, now: Moment, fragment: Fragment) -> bool {
-        self.has_late_marks(fragment, (self.time.at(now) - self.context.tuning.timeouts.stall).next())
+    /// Whether its writers' late marks come as they should, or at least within the time that a `patient` transaction may wait.
+    pub fn keeps_up_with(&self, now: Moment, fragment: Fragment, is_patient: bool) -> bool {
+        let timeouts = &self.context.tuning.timeouts;
+        let lag_max = if is_patient { timeouts.wait_max } else { timeouts.stall };
+        self.has_late_marks(fragment, (self.time.at(now) - lag_max).next())
     }
 
     /// Whether they have all got to `tick`.

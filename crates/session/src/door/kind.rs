@@ -28,7 +28,7 @@ const CROWDING_LIFE: Duration = Duration::from_millis(500);
 /// It grows like any other once a whole batch has had no such answer.
 const CROWDING_OVER: Duration = Duration::from_millis(1400);
 /// The limit ends once nobody has had to wait for this long.
-const CALM: Duration = Duration::from_millis(600);
+const CALM: Duration = Duration::from_millis(400);
 
 /// Where work that has begun can queue.
 #[derive(Clone, Copy, PartialEq, Eq)]

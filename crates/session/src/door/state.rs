@@ -10,7 +10,7 @@ use tidemark_core::Finished;
 use super::Door;
 use super::kind::{Blame, Cost, Kind, Rate, Sign, Stage};
 use super::line::{Ticket, Waiter};
-use crate::StatementShape;
+use super::wording::Wording;
 
 const KINDS_MAX: usize = 128;
 /// A place counts for this long at least, and for twice that at most, so that idle blocks keep nobody out.
@@ -27,7 +27,7 @@ const SLIGHT: f32 = 0.1;
 const BYSTANDING: f32 = 0.5;
 
 /// A role and a first statement. None stands for all that come while there are too many kinds.
-pub type Key = Option<(Option<u32>, StatementShape)>;
+pub type Key = Option<(Option<u32>, Wording)>;
 
 /// For each that has left a line and has yet to learn so: the generation of its place, unless it is refused.
 type Verdicts = FxHashMap<Ticket, Option<u32>>;

@@ -4,9 +4,10 @@ use tidemark_base::Moment;
 use tidemark_core::{Outcome, Refusal, Request};
 
 use super::Runner;
+use crate::door::Wording;
 use crate::job::TimeLimit;
 use crate::transaction::{Ending, Transaction};
-use crate::{Cancelled, Host, StatementShape, Submission};
+use crate::{Cancelled, Host, Submission};
 
 impl<H: Host> Runner<H> {
     /// Whether its next calls may run now. Otherwise they would begin a block, which must first [wait](Self::wait_at_door).
@@ -16,7 +17,7 @@ impl<H: Host> Runner<H> {
         let first = transaction.first_call().filter(|_| ending == Ending::StayOpen && !transaction.has_answered());
         first.is_none_or(|first| {
             let is_under_way = self.keeps_place || self.retries.awaits(transaction, now);
-            self.host.enter(StatementShape::of(&first.statement), is_under_way)
+            self.host.enter(Wording::of(&first.statement), is_under_way)
         })
     }
 
@@ -27,7 +28,7 @@ impl<H: Host> Runner<H> {
 
     /// Gives what has become of the `request`, if it may not be sent.
     pub(super) async fn enter_with_write(&mut self, request: &Request, limit: TimeLimit) -> Option<Submission> {
-        if request.is_under_way || self.host.enter(self.retries.shape()?, self.queue_id.is_some()) {
+        if request.is_under_way || self.host.enter(self.retries.wording()?, self.queue_id.is_some()) {
             return None;
         }
         let entered = Box::pin(self.wait_at_door(limit)).await;

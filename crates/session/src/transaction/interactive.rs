@@ -67,6 +67,9 @@ pub struct Calls<'a> {
     pub older_prefix: Option<&'a Program>,
 }
 
+/// One on which all of a block's calls have run, with whether that run began with the first.
+pub struct FormerSnapshot(Snapshot, bool);
+
 impl Interactive {
     pub(super) fn new(demands: &Demands, can_write: bool) -> Self {
         Self {
@@ -95,6 +98,16 @@ impl Interactive {
     /// Gives up its position, so that the next run starts from the newest view.
     pub fn restart(&mut self, request: ReadRequest) {
         (self.snapshot, self.must_replay) = (Snapshot::new(request, true), true);
+    }
+
+    /// The same, but it may [go back](Self::go_back_to).
+    pub fn restart_for_now(&mut self, request: ReadRequest) -> FormerSnapshot {
+        self.must_replay = true;
+        FormerSnapshot(std::mem::replace(&mut self.snapshot, Snapshot::new(request, true)), self.has_just_replayed)
+    }
+
+    pub fn go_back_to(&mut self, FormerSnapshot(snapshot, has_just_replayed): FormerSnapshot) {
+        (self.snapshot, self.has_just_replayed, self.must_replay) = (snapshot, has_just_replayed, false);
     }
 
     /// Drops its writes, so that the next run starts with the first call again, at the same position.

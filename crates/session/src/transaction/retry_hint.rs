@@ -22,6 +22,8 @@ use tidemark_executor::{Call, Program, Statement};
 
 /// A lease allows this many times what the client took for the block that failed. The retry may have more statements.
 const LEASE_PER_CLIENT_TIME: u32 = 3;
+/// A prompt client takes no longer between all its statements together.
+const PROMPT_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct RetryHint {
@@ -52,6 +54,8 @@ pub struct Rehearsal {
     /// The rows that it wrote or selected FOR UPDATE. A rehearsal has the old parameters, so it may not get as far.
     pub rows: Vec<Bytes>,
     pub lease: Duration,
+    /// See [`tidemark_core::Request::is_prompt`].
+    pub is_prompt: bool,
     /// A last try has none: it gets all its rows from the start.
     pub uses: Option<Box<RowUses>>,
 }
@@ -69,7 +73,7 @@ impl Rehearsal {
         let uses = (earlier.is_none() && uses != RowUses::default()).then(|| Box::new(uses));
         let longer = earlier.filter(|earlier| continues(&earlier.program, &program));
         let (program, is_whole) = longer.map_or((program, is_whole), |it| (it.program.clone(), it.is_whole));
-        Self { program, is_whole, rows, lease, uses }
+        Self { program, is_whole, rows, lease, is_prompt: earlier.is_some() && client_time <= PROMPT_MAX, uses }
     }
 
     /// Whether it has all the calls that a block would make after those of `program`.

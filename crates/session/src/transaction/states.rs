@@ -28,7 +28,7 @@ use self::referring::{MovingRequestId, Referrals};
 pub use self::window::AwaitingWindow;
 pub(super) use self::window::Pass;
 use super::drawing::Shortfalls;
-use super::interactive::{Interactive, shows_rows};
+use super::interactive::{FormerSnapshot, Interactive, shows_rows};
 use super::local::{Classify, LocalResult};
 use super::refresh::{Refresh, Refreshed};
 use super::retry_hint::Remedy;
@@ -112,6 +112,8 @@ struct Execution {
     /// Those of its role, once it has run on this node.
     rights: Rights,
     queueings: u8,
+    /// Its run from before it queued for rows, if it [must go on](Transaction::must_show_all_calls) should it have lost meanwhile.
+    fallback: Option<Box<(FormerSnapshot, FinishedRun)>>,
     /// See [`Report::other_destinations`].
     other_destinations: Vec<tidemark_base::SiteId>,
     /// Whether another site has kept its answer under its request id. A repeat may get that, so it can no longer be said to have failed.
@@ -143,6 +145,7 @@ impl State {
             has_failed_validation: false,
             doubted_failure: None,
             queueings: 0,
+            fallback: None,
             other_destinations: Vec::new(),
             is_recorded_elsewhere: false,
             referrals: Referrals::default(),
@@ -195,6 +198,12 @@ impl Job for Running {
 impl Running {
     pub fn resume(mut self, result: LocalResult) -> State {
         match result {
+            LocalResult::Ran { report: Report { end: End::Changed { .. }, .. }, .. }
+                if let Some((snapshot, run)) = self.0.fallback.take().map(|it| *it) =>
+            {
+                self.0.transaction.interactive.as_mut().expect("it has run on a snapshot").go_back_to(snapshot);
+                self.0.conclude(run)
+            }
             LocalResult::Ran { report, receipt, rights, is_fruitless_write, copies_read } => {
                 self.0.transaction.confirmed_reads.add_glimpses(copies_read.glimpses());
                 if let Some(doubt) = self.0.transaction.doubt(is_fruitless_write, self.0.ending, &receipt, &copies_read)
@@ -286,7 +295,8 @@ impl Queueing {
                 // Its first query must not wait for the clock that its lease stops.
                 let freshness = transaction.freshness_at_leader();
                 let request = self.execution.request_with_fences_for_id(&it.program);
-                Request { is_retry: true, lease: Some(it.lease), uses, freshness, ..request }
+                let is_prompt = it.is_prompt.then_some(());
+                Request { is_retry: true, lease: Some(it.lease), is_prompt, uses, freshness, ..request }
             }
             None => {
                 // With what the client has seen, so that the leader can tell if the block has lost already.
@@ -315,20 +325,27 @@ impl Queueing {
             _ => None,
         };
         let transaction = &mut *self.execution.transaction;
+        let goes_on = self.run.as_ref().is_some_and(|run| {
+            run.report.answers.iter().any(|it| !it.notes.for_update.is_empty()) && transaction.must_show_all_calls()
+        });
         match (turn, self.run) {
             (Some(turn), Some(run_before))
                 if transaction.leased_retry().is_none()
                     && let Ok(report @ Report { end: End::Changed { .. }, .. }) = encoding::decode(&turn.answer) =>
             {
-                let is_for_update = run_before.report.answers.iter().any(|it| !it.notes.for_update.is_empty());
-                if is_for_update && transaction.must_show_all_calls() {
+                if goes_on {
                     return self.execution.conclude(run_before);
                 }
                 // What it has lost to may be another attempt under its own request id.
                 let (run, rights) = (FinishedRun { report, receipt: Receipt::of_leader(turn) }, self.execution.rights);
                 return self.execution.check_request_id(run, rights);
             }
-            (Some(Finished { position, grant, .. }), _) => {
+            (Some(Finished { position, grant, .. }), run) => {
+                let may_move = goes_on && transaction.demands.exactly_at.is_none();
+                if let Some((interactive, run)) = transaction.interactive.as_mut().zip(run).filter(|_| may_move) {
+                    self.execution.fallback =
+                        Some(Box::new((interactive.restart_for_now(transaction.demands.read), run)));
+                }
                 transaction.restart_after_wait(position, now);
                 if let Some(interactive) = &mut transaction.interactive {
                     interactive.note_grant(grant.map(|it| *it));

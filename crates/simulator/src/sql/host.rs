@@ -236,7 +236,7 @@ impl Host for SimulatedHost {
         }
     }
 
-    fn enter(&mut self, kind: tidemark_session::StatementShape, is_under_way: bool) -> bool {
+    fn enter(&mut self, kind: tidemark_session::door::Wording, is_under_way: bool) -> bool {
         let Port { dice, shedding, now, goes_first, .. } = &mut *self.0.borrow_mut();
         let is_shed = !is_under_way && self.1.is_outside() && dice.chance(*shedding);
         self.2 = if is_shed { AtDoor::IsShed } else { AtDoor::IsInLine };

@@ -3,11 +3,12 @@
 //! - Below capacity nothing is refused.
 //! - Above it the hub does 90% of its best, and only those who cause the excess are refused.
 //! - No wait is long, but for the excess and beside a flood of reads. Those end within 2 s.
-//! - Three seconds after the load falls no limit is left.
+//! - Two seconds after the load falls no limit is left.
 //!
 //! The best is measured in the same run, by crowds that no door holds back. `TIDEMARK_OVERLOAD_SEEDS=0..600` is the long form.
 
 mod cases;
+mod starved;
 mod traffic;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -65,13 +66,10 @@ fn run(seed: u64) -> Vec<String> {
         Work::Blocks => [40, 120],
         _ => [100, 400],
     };
-    // These are few a second, so it takes longer to count them as exactly.
-    let seconds: u32 = if matches!(work, Work::Blocks | Work::WideWrites) { 10 } else { 4 };
-    let millis = u64::from(seconds) * 1000;
     let rates = sizes.map(|size| {
         let crowds = crowds(work, Demand::Unhindered(size));
         traffic.offer(&crowds, 1000);
-        f64::from(traffic.offer(&crowds, millis)[0].done) / f64::from(seconds)
+        f64::from(traffic.offer(&crowds, 3000)[0].done) / 3.0
     });
     let best = rates[0].max(rates[1]);
     let at = |share: f64| crowds(work, Demand::PerSecond(share * best));
@@ -80,7 +78,7 @@ fn run(seed: u64) -> Vec<String> {
     let fitting = traffic.offer(&at(FITTING), 6000);
     expect_no_errors("at a load that fits", &fitting);
 
-    let [onset, lasting] = [2000, millis].map(|millis| traffic.offer(&at(surge), millis));
+    let [onset, lasting] = [2000, 4000].map(|millis| traffic.offer(&at(surge), millis));
     expect_no_errors("beside the onset of a surge", &onset[1..]);
     expect_no_errors("beside a surge", &lasting[1..]);
 
@@ -88,11 +86,11 @@ fn run(seed: u64) -> Vec<String> {
     traffic.stalls = stalls.filter(|it| !it.is_shared);
     let falling = traffic.offer(&at(0.5), 1000);
     expect_no_errors("beside the end of a surge", &falling[1..]);
-    expect_no_errors("over a second after a surge", &traffic.offer(&at(0.5), 2000));
+    expect_no_errors("over a second after a surge", &traffic.offer(&at(0.5), 1000));
     if traffic.cluster.has_limit_at_a_door() {
-        wrong.push("a limit is left 3 s after a surge".into());
+        wrong.push("a limit is left 2 s after a surge".into());
     }
-    let done = f64::from(lasting[0].done) / f64::from(seconds) / best;
+    let done = f64::from(lasting[0].done) / 4.0 / best;
     if done < LEAST_DONE {
         wrong.push(format!("in a surge it does {done:.2} of its best"));
     }

@@ -1,4 +1,4 @@
-//! Crowds of real sessions at two ports whose threads take time, and the stalls of those ports' machines.
+//! Crowds of real sessions at ports whose threads take time, and the stalls of those ports' machines.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::{Discriminant, discriminant};
@@ -30,6 +30,7 @@ BEGIN
 END $$";
 const SHEETS: u64 = 20;
 const LINES: u64 = 70;
+pub const VOYAGES: u64 = 500;
 /// About a tenth of a real machine's speed, so that a few thousand transactions fill it.
 const COSTS: Costs = Costs {
     turn: Duration::from_micros(150),
@@ -67,6 +68,10 @@ pub enum Work {
     Notes,
     /// The same, for the hub's rows, from wherever it is sent.
     NotesForHub,
+    /// Blocks that read a row of this partner exactly, and then write back one of their own port's. They are retried if they lose.
+    Bookings(&'static str),
+    /// Calls that write those rows too.
+    Cancellations,
 }
 
 #[derive(Clone, Copy)]
@@ -113,15 +118,18 @@ struct Terminal {
     crowd: usize,
     began: Duration,
     /// In reverse.
+    queries: Vec<String>,
     unsent: Vec<String>,
     error: Option<String>,
     is_slow: bool,
+    is_retried: bool,
 }
 
 pub struct Traffic {
     pub cluster: Simulation,
-    /// Of the hub.
     pub stalls: Option<Stalls>,
+    /// The ports that have them.
+    pub stalling: &'static [&'static str],
     dice: ChaCha8Rng,
     busy: BTreeMap<usize, Terminal>,
     idle: HashMap<Pool, Vec<ScriptedSession>>,
@@ -137,7 +145,21 @@ pub struct Traffic {
 impl Work {
     fn queries(self, port: &str, number: u64) -> Vec<String> {
         let read = format!("SELECT boxes FROM bookings WHERE port = '{port}' AND id = {number}");
+        // A voyage has about half the bookings of one with half its number.
+        let voyage = (VOYAGES as f64).powf((number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as f64 / 65536.0) as u64;
+        let at = |port| format!("WHERE port = '{port}' AND voyage = {voyage}");
         match self {
+            Self::Bookings(partner) => vec![
+                format!("BEGIN; SELECT open FROM plans {}", at(partner)),
+                format!("SELECT open FROM plans {}", at(port)),
+                format!("SELECT free FROM sailings {}", at(partner)),
+                read,
+                format!("SELECT free FROM sailings {}", at(port)),
+                format!("UPDATE sailings SET free = free - 1 {}", at(port)),
+                format!("INSERT INTO bookings VALUES ('{port}', {number}, 1)"),
+                "COMMIT".into(),
+            ],
+            Self::Cancellations => vec![format!("UPDATE sailings SET free = free + 1 {}", at(port))],
             Self::Calls => vec![format!("SELECT book('{port}', 400)")],
             Self::VariedCalls => {
                 let name = String::from_iter([number % 26, number / 26 % 26].map(|it| char::from(b'a' + it as u8)));
@@ -165,25 +187,37 @@ impl Work {
 }
 
 impl Traffic {
+    /// With a hub and a spoke.
     pub fn start(seed: u64) -> Self {
-        let mut mix = Mix::quiet(plan_with(&Cluster::parse(PORTS).unwrap(), Effort::Low).plan).with_scripted_sql();
-        (mix.costs, mix.tuning.limits.serial_units_max) = (Some(COSTS), UNITS_PER_TURN);
-        let mut cluster = Simulation::new(mix, seed).unwrap();
-        cluster.settle().unwrap();
-        cluster.run_for(Duration::from_secs(2)).unwrap();
-        let session = cluster.open_session(NodeId { site: cluster.placement().site_named("HUB").unwrap(), member: 0 });
         let last = SHEETS * LINES - 1;
         let tariffs =
             format!("INSERT INTO tariffs SELECT 'HUB', n / {LINES}, n % {LINES}, 0 FROM generate_series(0, {last}) n");
-        for query in [SCHEMA, &tariffs] {
-            cluster.send_query(session, query).unwrap();
+        Self::start_on(PORTS, COSTS, &[vec![("HUB", SCHEMA.into())], vec![("HUB", tariffs)]], seed)
+    }
+
+    /// Each of the `steps` has queries for some ports.
+    pub fn start_on(file: &str, costs: Costs, steps: &[Vec<(&str, String)>], seed: u64) -> Self {
+        let mut mix = Mix::quiet(plan_with(&Cluster::parse(file).unwrap(), Effort::Low).plan).with_scripted_sql();
+        (mix.costs, mix.tuning.limits.serial_units_max) = (Some(costs), UNITS_PER_TURN);
+        let mut cluster = Simulation::new(mix, seed).unwrap();
+        cluster.settle().unwrap();
+        cluster.run_for(Duration::from_secs(2)).unwrap();
+        let mut sessions = BTreeMap::new();
+        for step in steps {
+            for (port, query) in step {
+                let node = NodeId { site: cluster.placement().site_named(port).unwrap(), member: 0 };
+                let session = *sessions.entry(port).or_insert_with(|| cluster.open_session(node));
+                cluster.send_query(session, query).unwrap();
+            }
             cluster.run_for(Duration::from_secs(2)).unwrap();
-            assert!(cluster.replies(session).is_some_and(|it| !it.contains('!')), "{:?}", cluster.replies(session));
+            for replies in sessions.values().map(|&session| cluster.replies(session)) {
+                assert!(replies.as_ref().is_some_and(|it| !it.contains('!')), "{replies:?}");
+            }
         }
         cluster.take_answered();
         let (busy, idle, under_way, pausing, faults, stalls_drawn_until) = Default::default();
-        let dice = ChaCha8Rng::seed_from_u64(seed);
-        Self { cluster, stalls: None, dice, busy, idle, under_way, pausing, faults, stalls_drawn_until, sent: 0 }
+        let (stalls, stalling, dice) = (None, &["HUB"], ChaCha8Rng::seed_from_u64(seed));
+        Self { cluster, stalls, stalling, dice, busy, idle, under_way, pausing, faults, stalls_drawn_until, sent: 0 }
     }
 
     /// A crowd must keep its place in the list from one call to the next.
@@ -247,12 +281,21 @@ impl Traffic {
         // One that waits for its answers keeps its connection.
         let is_patient = matches!(crowd.demand, Demand::Patient(_));
         let session = idle.swap_remove(if is_patient { idle.len() - 1 } else { self.dice.random_range(0..idle.len()) });
-        let mut unsent = crowd.work.queries(crowd.port, self.sent);
-        unsent.reverse();
+        let queries = Vec::from_iter(crowd.work.queries(crowd.port, self.sent).into_iter().rev());
+        let mut unsent = queries.clone();
         self.cluster.send_query(session, &unsent.pop().unwrap()).unwrap();
-        let is_slow = crowd.work == Work::SlowBlocks;
-        let terminal =
-            Terminal { session, pool, crowd: index, began: self.cluster.now(), unsent, error: None, is_slow };
+        let (is_slow, is_retried) = (crowd.work == Work::SlowBlocks, matches!(crowd.work, Work::Bookings(_)));
+        let terminal = Terminal {
+            session,
+            pool,
+            crowd: index,
+            began: self.cluster.now(),
+            queries,
+            unsent,
+            error: None,
+            is_slow,
+            is_retried,
+        };
         self.busy.insert(session.number(), terminal);
         *self.under_way.entry(index).or_default() += 1;
     }
@@ -262,6 +305,10 @@ impl Traffic {
         if let Some((_, code)) = self.cluster.replies(terminal.session).unwrap().split_once('!') {
             terminal.error = Some(code.into());
             terminal.unsent = Vec::from_iter((!terminal.unsent.is_empty()).then(|| "ROLLBACK".into()));
+        }
+        if terminal.unsent.is_empty() && terminal.is_retried && terminal.error.take_if(|code| code == "40001").is_some()
+        {
+            terminal.unsent.clone_from(&terminal.queries);
         }
         if terminal.is_slow && !terminal.unsent.is_empty() {
             self.pausing.insert((self.cluster.now() + PAUSE, number));
@@ -282,12 +329,14 @@ impl Traffic {
         let now = self.cluster.now();
         if let Some(Stalls { length, period, is_shared }) = self.stalls.filter(|_| now >= self.stalls_drawn_until) {
             self.stalls_drawn_until = now + period;
-            let mut start = None;
-            for node in self.cluster.placement().nodes(self.cluster.placement().site_named("HUB").unwrap()) {
-                let own = now + (period - length).mul_f64(self.dice.random());
-                let start = if is_shared { *start.get_or_insert(own) } else { own };
-                self.faults.entry(start).or_default().push(Fault::Pause(node));
-                self.faults.entry(start + length).or_default().push(Fault::Resume(node));
+            for port in self.stalling {
+                let mut start = None;
+                for node in self.cluster.placement().nodes(self.cluster.placement().site_named(port).unwrap()) {
+                    let own = now + (period - length).mul_f64(self.dice.random());
+                    let start = if is_shared { *start.get_or_insert(own) } else { own };
+                    self.faults.entry(start).or_default().push(Fault::Pause(node));
+                    self.faults.entry(start + length).or_default().push(Fault::Resume(node));
+                }
             }
         }
         while let Some(due) = self.faults.first_entry().filter(|it| *it.key() <= now) {

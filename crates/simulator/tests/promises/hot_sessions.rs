@@ -263,14 +263,34 @@ fn the_third_try_wins_though_no_earlier_one_came_to_its_indexed_write() {
             // The second try loses since it locks another row than the first.
             let owner = if attempt == 0 { "BOTH" } else { "B" };
             let locked = it.ask(session, &format!("SELECT free FROM pools {} FOR UPDATE", row(owner)));
-            reached.push(!locked.contains("40001"));
+            // It would go on to its COMMIT, but a write that finds no row is never answered from an old view.
+            let missed = it.ask(session, "DELETE FROM pools WHERE owner = 'B' AND id = 99");
+            reached.push(!(locked + &missed).contains("40001"));
             it.ask(session, &add_one("B"));
             it.ask(session, "COMMIT") == "COMMIT"
         };
         assert!((0..3).any(&mut commits), "block {block} has lost three times: {reached:?}");
         staged += usize::from(reached == [false, false, true]);
     }
-    assert!(staged > 0, "no block has lost twice at its FOR UPDATE");
+    assert!(staged > 0, "no block has lost twice before its write");
+}
+
+/// Each try comes to one more row that others keep changing, and by then its first answer has changed.
+#[test]
+fn a_second_try_that_has_outlasted_its_lease_goes_on_to_its_commit() {
+    let mut it = Sessions::start(&FAR_APART.replace("200", "40"), "B", &["BOTH", "B"]);
+    let [session, rival] = [0, 1].map(|member| it.open("B", member));
+    assert_eq!(it.ask(rival, "INSERT INTO pools VALUES ('B', 2, 0)"), "INSERT 0 1");
+    let losses = [1, 2].map(|last| {
+        it.ask(session, "BEGIN; SELECT sum(free) FROM pools WHERE owner = 'B'");
+        let lock = |id| format!("SELECT free FROM pools WHERE owner = 'B' AND id = {id} FOR UPDATE");
+        (1..last).for_each(|id| assert!(!it.ask(session, &lock(id)).contains('!')));
+        it.pass(millis(150));
+        assert_eq!(it.ask(rival, "UPDATE pools SET free = free + 1 WHERE owner = 'B'"), "UPDATE 2");
+        it.pass(millis(20));
+        [lock(last), add_one("BOTH"), "COMMIT".into()].map(|query| it.ask(session, &query).contains("40001"))
+    });
+    assert_eq!(losses, [[true, false, false], [false, false, true]]);
 }
 
 /// The second block may queue for less time than the last try's lease may last, as one that has queued for long may.

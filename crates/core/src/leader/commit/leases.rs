@@ -46,8 +46,9 @@ pub(in crate::leader) struct Leases {
     late_overdue: Option<(Tick, Moment)>,
     /// When that hold is over, until it is.
     overdue_until: Option<Moment>,
-    /// Until when no last try may begin to hold it, since others have just held it for longer than that.
-    late_rests_until: Moment,
+    /// Until when no last try may begin to hold it, since others have just held it for longer than that. The second is for those
+    /// of prompt clients, which do not make up for slow ones.
+    late_rests_until: [Moment; 2],
     /// Until when the early clock stays at a tide for a client that has just committed, and is expected straight back.
     lingers_until: Option<Moment>,
     /// The tables whose lock a block has lost, each with the time until which its retry is expected. A rehearsal does not show that lock.
@@ -75,6 +76,8 @@ struct Lease {
     asked_at: Option<Arrival>,
     /// Whether its block has lost twice, and so has asked for a lease of any length.
     is_last_try: bool,
+    /// See [`crate::Request::is_prompt`].
+    is_prompt: bool,
     has_commit_arrived: bool,
     /// Whether it keeps the clock from every step, and not only from those that would make one of its copies incomplete.
     stops_clock: bool,
@@ -94,7 +97,7 @@ impl Leases {
             late_held: None,
             late_overdue: None,
             overdue_until: None,
-            late_rests_until: Moment(0),
+            late_rests_until: [Moment(0); 2],
             lingers_until: None,
             lost_tables: BTreeMap::new(),
         }
@@ -133,6 +136,7 @@ impl Leases {
             is_retry: join.is_retry,
             asked_at: Some(self.clock_stopped_at(join).unwrap_or(env.arrival_of(join))),
             is_last_try: join.is_last_try(),
+            is_prompt: join.is_prompt,
             has_commit_arrived: false,
             stops_clock: join.is_retry && depends_on_clock || needs_open_fence,
             is_awaited: false,
@@ -179,6 +183,7 @@ impl Leases {
             is_retry: false,
             asked_at: None,
             is_last_try: false,
+            is_prompt: false,
             has_commit_arrived: false,
             stops_clock: false,
             is_awaited: false,
@@ -402,7 +407,8 @@ impl Leases {
         let needs_clock = |lease: &&Lease| {
             lease.stops_clock || lease.is_awaited || lease.reads.limit(&self.context, frontier, at).is_some()
         };
-        let for_last_try = self.with_say_over(Lane::Late).filter(needs_clock).map(|lease| lease.is_last_try).max();
+        let holder = self.with_say_over(Lane::Late).filter(needs_clock).map(|it| (it.is_last_try, it.is_prompt)).max();
+        let (for_last_try, is_prompt) = holder.unzip();
         if for_last_try.is_some() {
             note_hold(&mut self.late_held, now, clock);
         } else if passes_until.is_none() {
@@ -417,7 +423,9 @@ impl Leases {
         let is_over = now >= until;
         self.overdue_until = Some(until).filter(|_| !is_over);
         if is_over && for_last_try == Some(true) {
-            self.late_rests_until = now + RESTS_PER_HOLD * now.since(since);
+            let resting = if is_prompt == Some(true) { 2 } else { 1 };
+            let until = now + RESTS_PER_HOLD * now.since(since);
+            self.late_rests_until[..resting].iter_mut().for_each(|it| *it = until.max(*it));
         }
         !is_over || for_last_try == Some(true)
     }
@@ -429,7 +437,7 @@ impl Leases {
 
     /// Whether a request for a last try's lease must wait, since the late clock has yet to make up for the last.
     pub fn must_rest(&self, now: Moment, join: &Transaction) -> bool {
-        join.lane == Lane::Late && join.is_last_try() && now < self.late_rests_until
+        join.lane == Lane::Late && join.is_last_try() && now < self.late_rests_until[usize::from(join.is_prompt)]
     }
 
     /// Whether the late clock, which is at `clock`, is being kept from its next stop.

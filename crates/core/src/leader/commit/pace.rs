@@ -61,7 +61,11 @@ impl Pace {
 
     /// Whether the thread is busy enough that it pays to have others do its cold reads.
     pub fn is_busy(&self, waiting: usize, limits: &Limits) -> bool {
-        waiting >= limits.prefetch_from && self.run * waiting as u32 > limits.prefetch_from_work
+        waiting >= limits.prefetch_from && self.time_for(waiting) > limits.prefetch_from_work
+    }
+
+    pub fn time_for(&self, runs: usize) -> Duration {
+        self.run * runs as u32
     }
 
     /// How long a message may wait behind the work.

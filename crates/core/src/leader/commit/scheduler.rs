@@ -244,6 +244,7 @@ impl Scheduler {
     pub fn begin_poll(&mut self, env: &mut Environment) {
         let turn = self.pace.note_poll(env.now);
         self.strain.note_poll(env.now);
+        self.strain.note_queue(self.pace.time_for(self.ready_count()));
         env.outputs.extend(self.prefetch.start_jobs(env.now, env.view, env.pending).map(Output::RunInBackground));
         self.execution.begin_poll(env.pending, turn);
         if self.execution.long.has_site() {

@@ -39,7 +39,7 @@ const FLOOD_ROWS: u64 = 2000;
 /// With fewer open transactions, no wait is the fault of their number.
 const CROWD: usize = 96;
 /// Longer rounds get more done, so a wait may take up this much of the time after which it would be refused anyway.
-const WAIT_SHARE: f32 = 0.6;
+const WAIT_SHARE: f32 = 0.85;
 /// They add up to this much to every round trip, which is no excuse.
 const BUSY_LEADERS_DELAY: Duration = Duration::from_millis(80);
 
@@ -47,6 +47,7 @@ pub(in crate::leader) struct Gauge {
     drained_at: Moment,
     /// Since then.
     arrivals: u32,
+    queued_work: Duration,
     /// Whether the leader has been letting work gather for its next [cycle](crate::node::resting) since then. That is no queue.
     is_resting: bool,
     /// When the last spell ended that was too long.
@@ -87,6 +88,7 @@ impl Gauge {
         Self {
             drained_at: Moment(0),
             arrivals: 0,
+            queued_work: Duration::ZERO,
             is_resting: false,
             saturated_at: None,
             wide_rows: RecentSum::default(),
@@ -104,6 +106,11 @@ impl Gauge {
             self.drained_at = now;
         }
         self.arrivals = self.arrivals.saturating_add(1);
+    }
+
+    /// What is waiting to run should take this long.
+    pub fn note_queue(&mut self, work: Duration) {
+        self.queued_work = work;
     }
 
     /// Next to nothing is left that could run.
@@ -161,7 +168,9 @@ impl Gauge {
         (rows, spent): (usize, u64),
         open: usize,
     ) -> Option<Strain> {
-        let of_site = self.spell(env.now) >= if it.waited_for.is_empty() { SPELL_MAX } else { BATCH_MAX };
+        // Half of the queue is sure to prolong the spell, and the doors must close before more is let in.
+        let foreseen = if self.arrivals < ARRIVALS_MIN { Duration::ZERO } else { self.queued_work / 2 };
+        let of_site = self.spell(env.now) + foreseen >= if it.waited_for.is_empty() { SPELL_MAX } else { BATCH_MAX };
         let rows = (rows as u64).min(FLOOD_ROWS);
         // A longer run is another thread's work.
         let (is_wide, work) = (rows >= WIDE_ROWS, TRANSACTION_UNITS + spent.min(self.run_units_max) + ROW_UNITS * rows);

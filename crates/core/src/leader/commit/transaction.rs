@@ -62,6 +62,8 @@ pub(in crate::leader) struct Transaction {
     pub wants_present: bool,
     /// See [`crate::Request::lease`].
     pub lease: Duration,
+    /// See [`crate::Request::is_prompt`].
+    pub is_prompt: bool,
     /// See [`crate::Request::yields`].
     pub yields: bool,
     /// See [`crate::Request::has_claims`].
@@ -197,6 +199,7 @@ impl Transaction {
             lease: request.lease.unwrap_or_default(),
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),
             deferred: Vec::new(),
+            is_prompt: request.is_prompt.is_some(),
             yields: request.yields,
             has_claims: request.has_claims.is_some(),
             must_find_rows: request.is_retry,

@@ -67,10 +67,10 @@ impl Execution {
 }
 
 impl AwaitingWindow {
-    /// False if the lanes have changed since the habit was learnt, or a partner is behind. The block may never read its rows.
-    pub fn is_worth_it(&self, view: &View, now: Moment) -> bool {
+    /// False if the lanes have changed since the habit was learnt, or a partner is too far behind. The block may never read its rows.
+    pub fn is_worth_it(&self, view: &View, now: Moment, is_in_crowd: bool) -> bool {
         let awaited = || self.copies.iter().filter(|&(fragment, summary)| view.needs_turn(fragment, summary));
-        awaited().next().is_some() && awaited().all(|(fragment, _)| view.keeps_up_with(now, fragment))
+        awaited().next().is_some() && awaited().all(|(fragment, _)| view.keeps_up_with(now, fragment, is_in_crowd))
     }
 
     pub fn request(&self, locker: LockerId) -> Request {
@@ -98,11 +98,13 @@ impl AwaitingWindow {
         self.execution.queue_for_rows(self.run)
     }
 
-    pub fn resume(mut self, submission: Submission, now: Moment) -> State {
+    /// It `needs_window` if it is one of [a crowd](crate::window_demand), and its own timeout has not cut its wait short.
+    pub fn resume(mut self, submission: Submission, now: Moment, needs_window: bool) -> State {
         let finished = match submission.outcome {
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
             Outcome::Finished(finished) => finished,
             Outcome::Refused(refusal @ Refusal::Overloaded) => return State::refused(refusal),
+            Outcome::Refused(Refusal::TimedOut) if needs_window => return State::refused(Refusal::Overloaded),
             Outcome::Refused(_) | Outcome::Unknown => return self.resume_without_window(),
         };
         let transaction = &mut *self.execution.transaction;

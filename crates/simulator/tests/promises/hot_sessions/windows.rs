@@ -321,7 +321,7 @@ fn share_of(jobs: &[Job], is_so: impl Fn(&Job) -> bool) -> usize {
 
 #[test]
 fn phases_grow_for_blocks_that_miss_their_windows_and_shorten_afterwards() {
-    (7..10).for_each(slow_and_then_prompt_with);
+    (1..13).for_each(slow_and_then_prompt_with);
 }
 
 fn slow_and_then_prompt_with(seed: u64) {

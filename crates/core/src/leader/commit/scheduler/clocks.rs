@@ -4,7 +4,7 @@ use tidemark_base::{Lane, Moment, Position, SiteId, Tick};
 use tidemark_wire::event::Event;
 
 use super::Scheduler;
-use super::windows::can_miss_turn;
+use super::windows::{can_miss_turn, has_crowd_of_bystanders};
 use crate::leader::commit::environment::Environment;
 use crate::leader::contacts::Contacts;
 use crate::leader::pending::Pending;
@@ -24,8 +24,11 @@ impl Scheduler {
         let phase = late.phases.length();
         let has_time = !late.time_until_late_by(self.windows.overrun.planned(), before).is_zero();
         let may_be_late = || {
+            let is_holding_up = !has_time && has_crowd_of_bystanders(&self.transactions, before);
             let mut due = self.transactions.iter().filter(|(_, it)| it.turn == Some(before));
-            due.any(|(_, it)| !can_miss_turn(&self.context, &self.windows, (env.now, has_time), it, phase))
+            due.any(|(_, it)| {
+                !can_miss_turn(&self.context, &self.windows, (env.now, has_time, is_holding_up), it, phase)
+            })
         };
         let is_held =
             |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step, next_stop, passes_until);

@@ -1,8 +1,9 @@
 //! Joins [windows](crate::leader::commit::windows) to the clock, and to the lines and leases on rows.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, SiteId};
+use tidemark_base::{Lane, Moment, SiteId, Tick};
 use tidemark_wire::promises::Sites;
 use tidemark_wire::traffic::STRETCH_MAX;
 
@@ -11,11 +12,15 @@ use crate::context::Context;
 use crate::leader::commit::environment::{Decision, Environment};
 use crate::leader::commit::last_run::LastRun;
 use crate::leader::commit::transaction::Transaction;
+use crate::leader::commit::transactions::Transactions;
 use crate::leader::commit::waiting::Blocker;
 use crate::leader::commit::windows::{Entry, Opened, Opening, PATIENCE, Windows};
 use crate::leader::time::lanes::phases::Phases;
 use crate::site::Limit;
 use crate::{LockerId, RowGrant};
+
+/// A clock that is late stands for no late partner while so many other blocks wait for their windows.
+const BYSTANDERS: usize = 16;
 
 impl Scheduler {
     /// What becomes of a request for a window, if that is known without a run.
@@ -157,23 +162,33 @@ impl Scheduler {
 
 /// Whether the clock should rather leave the stop of `it` than be late for the next. A site that waited for each late mark would
 /// be late for all its own partners, and they for theirs. But a link that outlasts the `phase` would never give a block its turn.
-/// And a partner with a hot row is always a little late, so a block misses only one turn while its own site `has_time`.
+/// And a partner with a hot row is always a little late, so a block misses only one turn while its own site `has_time`. But it misses any number
+/// while it `is_holding_up` a crowd.
 pub(super) fn can_miss_turn(
     context: &Context,
     windows: &Windows,
-    (now, has_time): (Moment, bool),
+    (now, has_time, is_holding_up): (Moment, bool, bool),
     it: &Transaction,
     phase: Duration,
 ) -> bool {
     let is_near = |limit: Limit| context.plan.round_trip(context.site, limit.writer) / 2 < phase;
     let has_patience = now.since(it.received) < PATIENCE;
     let can_wait = match &it.window {
+        Some(_) if is_holding_up => true,
         // Its row has enough to do, and would most likely have no room for it.
         Some(window) if window.is_left_behind && windows.is_hot(&window.rows) => true,
         Some(window) => has_patience && !(has_time && window.first_stop.is_some_and(|stop| Some(stop) < it.turn)),
         None => has_patience && it.confirmed.is_some(),
     };
     can_wait && it.limit.is_none_or(is_near)
+}
+
+/// Whether a crowd of blocks is waiting for the clock to leave `stop`, and has nothing to do with the partners that are late for it.
+pub(super) fn has_crowd_of_bystanders(transactions: &Transactions, stop: Tick) -> bool {
+    let all = || transactions.iter().map(|(_, it)| it);
+    let late: BTreeSet<_> = all().filter(|it| it.turn == Some(stop)).filter_map(|it| Some(it.limit?.writer)).collect();
+    let is_bystander = |it: &&Transaction| it.window.is_some() && it.waited_for.iter().all(|site| !late.contains(site));
+    all().filter(is_bystander).nth(BYSTANDERS - 1).is_some()
 }
 
 /// The partners whose marks a request for a window has gone ahead of, and that have yet to come.
