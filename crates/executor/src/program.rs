@@ -231,6 +231,11 @@ pub enum Input {
     /// Ends the locks of a transaction that commits at another site. Only the node itself makes such a call, from format 13 on.
     #[n(30)]
     Locks(#[n(0)] Vec<RowLock>),
+    /// As [`Self::CleanUp`] and [`Self::Counters`], for only these. From format 13 on.
+    #[n(40)]
+    CleanUpOf(#[n(0)] Vec<tidemark_sql::Garbage>),
+    #[n(41)]
+    CountersOf(#[n(0)] Vec<String>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -661,6 +666,8 @@ impl Call {
                 | Input::Reservation(_)
                 | Input::CleanUp
                 | Input::Counters
+                | Input::CleanUpOf(_)
+                | Input::CountersOf(_)
                 | Input::RowClaims(_)
                 | Input::Sweep(_)
                 | Input::Findings(_)

@@ -490,7 +490,9 @@ impl Run<'_> {
             Input::Findings(all) => {
                 all.iter().try_for_each(|(it, found)| it.tell(found, access)).map(|()| empty_answer())
             }
-            Input::Counters => tidemark_sql::tell_counters(access).map(|()| empty_answer()),
+            Input::Counters => tidemark_sql::tell_counters(None, access).map(|()| empty_answer()),
+            Input::CountersOf(names) => tidemark_sql::tell_counters(Some(names), access).map(|()| empty_answer()),
+            Input::CleanUpOf(garbage) => tidemark_sql::clean_up_some(garbage, access).map(|()| empty_answer()),
             Input::RowClaims(upkeep) => upkeep.apply(access).map(|()| empty_answer()),
             Input::Sweep(keys) => notifications::sweep(keys, access)
                 .and_then(|()| tidemark_sql::temporary::sweep(keys, access))

@@ -13,6 +13,7 @@ use tidemark_sql::claims::{UPKEEP_BYTES_MAX, Upkeep, claimants};
 
 use crate::Backend;
 use crate::looks::{look_in_background, next_look};
+use crate::upkeep::Chore;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// A lease is renewed about once between two looks.
@@ -24,6 +25,7 @@ const EXPIRIES_PER_COMMIT_MAX: usize = 256;
 pub async fn expire_claims(backend: Arc<dyn Backend>) {
     // For each claimant, its last renewal, and how many looks have found no other.
     let mut watched = BTreeMap::new();
+    let mut upkeep = Chore::new("end the claims of dead sessions");
     loop {
         next_look(LOOK_INTERVAL).await;
         let Some(found) = look_in_background(&backend, claimants).await else { continue };
@@ -49,7 +51,7 @@ pub async fn expire_claims(backend: Arc<dyn Backend>) {
                 bytes += expiry.footprint();
                 program.calls.push(Call::new(Statement::plain(""), Input::RowClaims(Box::new(expiry))));
             }
-            backend.run(&Program { commit: true, ..program }).await;
+            upkeep.run_program(&Program { commit: true, ..program }, &*backend).await;
         }
     }
 }

@@ -32,6 +32,7 @@ mod sweeper;
 mod tally;
 mod threads;
 mod unauthenticated;
+mod upkeep;
 mod validation_lease;
 mod waiting_reads;
 

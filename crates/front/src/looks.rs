@@ -45,6 +45,37 @@ impl UnsureKeys {
     }
 }
 
+/// Repeats a look at the whole catalog. Where that is large, it moves off the sessions' thread and takes a tenth of the time at most.
+#[derive(Default)]
+pub struct Pace {
+    /// How long the last two took. One alone may only have been interrupted.
+    times: [Duration; 2],
+}
+
+impl Pace {
+    const SHORT: Duration = Duration::from_millis(5);
+
+    /// What `list` finds: nothing, if it cannot tell just now.
+    pub async fn list<T: Send + 'static>(
+        &mut self,
+        backend: &Arc<dyn Backend>,
+        list: fn(&mut dyn Access) -> Result<Vec<T>, Error>,
+    ) -> Vec<T> {
+        let time = self.times[0].min(self.times[1]);
+        if time > Self::SHORT {
+            tokio::time::sleep(9 * time).await;
+        }
+        let began = Instant::now();
+        let found = if time > Self::SHORT {
+            look_in_background(backend, list).await.unwrap_or_default()
+        } else {
+            backend.list(list)
+        };
+        self.times = [self.times[1], began.elapsed()];
+        found
+    }
+}
+
 /// Looks in the catalog less often once nothing has been found in it, and it has not changed, for some time.
 #[derive(Default)]
 pub struct Lookout {

@@ -5,12 +5,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_executor::{Call, Input, Program, Statement};
-use tidemark_sql::{awaiting_cleanup, garbage};
+use tidemark_base::Format;
+use tidemark_executor::Input;
+use tidemark_sql::{awaiting_cleanup, garbage, next_garbage};
 use tokio::time::sleep;
 
 use crate::Backend;
-use crate::looks::{UnsureKeys, next_look};
+use crate::looks::{UnsureKeys, look_in_background, next_look};
+use crate::upkeep::Chore;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// While a site is away each try is refused, and the wait doubles up to this.
@@ -19,6 +21,7 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 /// Never returns.
 pub async fn clean_up_schema(backend: Arc<dyn Backend>) {
     let (mut wait, mut keys) = (Duration::ZERO, UnsureKeys::default());
+    let mut upkeep = Chore::new("reclaim what has been dropped");
     loop {
         next_look(LOOK_INTERVAL).await;
         let found = backend.list(if keys.are_any(&backend) { awaiting_cleanup } else { garbage });
@@ -29,8 +32,13 @@ pub async fn clean_up_schema(backend: Arc<dyn Backend>) {
         };
         wait = (2 * wait).max(LOOK_INTERVAL * (1 + u32::from(rank.0))).min(WAIT_MAX);
         sleep(wait.mul_f64(rand::random_range(1.0..1.5))).await;
-        if backend.list(awaiting_cleanup).contains(&found[0]) {
-            backend.run(&Program::of(Call::new(Statement::plain(""), Input::CleanUp))).await;
+        if !look_in_background(&backend, awaiting_cleanup).await.is_some_and(|left| left.contains(&found[0])) {
+            continue;
+        }
+        let is_in_parts = backend.view().is_some_and(|view| view.format() >= Format::THIRTEEN);
+        let garbage = look_in_background(&backend, next_garbage).await.filter(|it| is_in_parts && !it.is_empty());
+        if upkeep.run(garbage.map_or(Input::CleanUp, Input::CleanUpOf), &*backend).await {
+            wait = Duration::ZERO;
         }
     }
 }

@@ -6,18 +6,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_executor::Input;
 use tidemark_sql::{Survey, SurveyFinding};
 use tokio::sync::oneshot;
 
 use crate::Backend;
 use crate::looks::{UnsureKeys, next_look};
+use crate::upkeep::Chore;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Never returns.
 pub async fn survey_foreign_keys(backend: Arc<dyn Backend>) {
     let (mut findings, mut keys) = (BTreeMap::new(), UnsureKeys::default());
+    let mut upkeep = Chore::new("tell the other sites of older foreign keys");
     loop {
         next_look(LOOK_INTERVAL).await;
         let due = if keys.are_any(&backend) { backend.list(Survey::due) } else { Vec::new() };
@@ -28,7 +30,7 @@ pub async fn survey_foreign_keys(backend: Arc<dyn Backend>) {
         }
         if !findings.is_empty() {
             let input = Input::Findings(findings.clone().into_iter().collect());
-            backend.run(&Program::of(Call::new(Statement::plain(""), input))).await;
+            upkeep.run(input, &*backend).await;
         }
     }
 }

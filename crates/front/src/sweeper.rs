@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_executor::Input;
 use tidemark_sql::{advisory, notifications, temporary};
 
 use crate::Backend;
 use crate::looks::{look_in_background, next_look};
+use crate::upkeep::Chore;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Several nodes need not sweep the same rows, so each looks this many intervals after the last time, at random.
@@ -18,11 +18,12 @@ const SWEEPS_PER_SWEEP_OF_HOLDERS: u32 = 12;
 
 /// Never returns.
 pub async fn sweep_notifications(backend: Arc<dyn Backend>) {
+    let mut upkeep = Chore::new("delete old notifications");
     loop {
         next_sweep().await;
         while let Some(keys) = look_in_background(&backend, notifications::unswept).await.filter(|it| !it.is_empty()) {
             let is_last = keys.len() < notifications::SWEPT_ROWS_MAX;
-            if !delete(keys, &backend).await || is_last {
+            if !upkeep.run(Input::Sweep(keys), &*backend).await || is_last {
                 break;
             }
         }
@@ -31,12 +32,13 @@ pub async fn sweep_notifications(backend: Arc<dyn Backend>) {
 
 /// Never returns.
 pub async fn sweep_rooms(backend: Arc<dyn Backend>) {
+    let mut upkeep = Chore::new("delete the rows of temporary tables");
     loop {
         next_sweep().await;
         let mut last = None;
         while let Some(keys) = look_in_background(&backend, move |it| temporary::unswept(last.as_ref(), it)).await {
             last = keys.last().cloned();
-            if keys.is_empty() || !delete(keys, &backend).await {
+            if keys.is_empty() || !upkeep.run(Input::Sweep(keys), &*backend).await {
                 break;
             }
         }
@@ -45,13 +47,14 @@ pub async fn sweep_rooms(backend: Arc<dyn Backend>) {
 
 /// Never returns.
 pub async fn sweep_holders(backend: Arc<dyn Backend>) {
+    let mut upkeep = Chore::new("delete the locks of dead sessions");
     loop {
         for _ in 0..SWEEPS_PER_SWEEP_OF_HOLDERS {
             next_sweep().await;
         }
         let Some(now) = backend.view().map(|view| view.position().tick) else { continue };
         while let Some(keys) = look_in_background(&backend, move |it| advisory::unswept(now, it)).await {
-            if keys.is_empty() || !delete(keys, &backend).await {
+            if keys.is_empty() || !upkeep.run(Input::Sweep(keys), &*backend).await {
                 break;
             }
             // A leader of format 12 deletes none.
@@ -64,10 +67,4 @@ async fn next_sweep() {
     for _ in 0..rand::random_range(SWEEP_INTERVALS) {
         next_look(SWEEP_INTERVAL).await;
     }
-}
-
-/// False if the site would not.
-async fn delete(keys: Vec<Bytes>, backend: &Arc<dyn Backend>) -> bool {
-    let program = Program::of(Call::new(Statement::plain(""), Input::Sweep(keys)));
-    matches!(backend.run(&program).await, tidemark_core::Outcome::Finished(_))
 }

@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::Backend;
+use crate::upkeep::Chore;
 
 use tidemark_session::validation_step;
 
@@ -69,6 +70,7 @@ impl Lease {
 
 /// Ends the validations whose sessions are gone. Never returns.
 pub async fn end_abandoned_validations(backend: Arc<dyn Backend>) {
+    let mut upkeep = Chore::new("end the validation of a dead session");
     let mut seen: Vec<(Validation, u32)> = Vec::new();
     loop {
         // At random, so that seldom do two nodes end the same one.
@@ -80,7 +82,7 @@ pub async fn end_abandoned_validations(backend: Arc<dyn Backend>) {
         for index in backend.list(Validation::all) {
             let looks = before.iter().find(|(earlier, _)| *earlier == index).map_or(0, |(_, looks)| looks + 1);
             if looks >= UNCHANGED_LOOKS_MAX {
-                backend.run(&validation_step(&index, ValidationStep::Expire)).await;
+                upkeep.run_program(&validation_step(&index, ValidationStep::Expire), &*backend).await;
             }
             seen.push((index, looks));
         }

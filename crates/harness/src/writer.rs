@@ -13,6 +13,7 @@ pub struct Writer {
     connection: Option<Connection>,
     next_node: usize,
     is_in_doubt: bool,
+    is_unhurried: bool,
 }
 
 /// What goes with a request's first statements.
@@ -26,7 +27,12 @@ enum Input<'a> {
 impl Writer {
     /// It connects when first used, to node number `first_node`, counted round.
     pub fn new(target: Target, first_node: usize) -> Self {
-        Self { target, connection: None, next_node: first_node, is_in_doubt: false }
+        Self { target, connection: None, next_node: first_node, is_in_doubt: false, is_unhurried: false }
+    }
+
+    /// For a statement that waits while the sites check a whole table. It has no timeout, for as long as its node answers others.
+    pub fn unhurried(self) -> Self {
+        Self { is_unhurried: true, ..self }
     }
 
     /// Runs `sql`, with `copy` for its `COPY ... FROM STDIN`, unless `request_id` has taken effect already.
@@ -85,11 +91,12 @@ impl Writer {
         let mut first_failure = None;
         self.is_in_doubt = false;
         loop {
-            let attempt = tokio::time::timeout(ANSWER_TIMEOUT, self.attempt(request_id, sql, input)).await;
-            let failure = match attempt.unwrap_or_else(|late| Err(Failure::Lost(late.into()))) {
+            let began = Instant::now();
+            let failure = match self.attempt(request_id, sql, input).await {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
+            first_failure.take_if(|_| self.is_unhurried && began.elapsed() > RETRY_FOR);
             self.is_in_doubt |= failure.outcome_unknown();
             if !Self::may_pass(&failure) || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
                 return Err(failure);
@@ -100,24 +107,38 @@ impl Writer {
 
     /// After any failure the next one tries another node.
     async fn attempt(&mut self, request_id: Option<&str>, sql: &str, input: Input<'_>) -> Result<Answer, Failure> {
-        let mut connection = match self.connection.take() {
+        let is_new = self.connection.is_none();
+        self.next_node += usize::from(is_new);
+        let (known, Self { target, next_node, is_unhurried, .. }) = (self.connection.take(), &*self);
+        let mut connection = match known {
             Some(connection) => connection,
-            None => {
-                self.next_node += 1;
-                let mut connection = self.target.connect(self.next_node - 1).await?;
+            None if *is_unhurried => target.connect_to(next_node - 1).await?,
+            None => target.connect(next_node - 1).await?,
+        };
+        let exchange = async {
+            if is_new && !is_unhurried {
                 // A bulk write may wait longer than a terminal would.
                 connection.query("SET statement_timeout = '600s'").await?;
-                connection
+            }
+            let name = request_id.map(|id| format!("SET tidemark.request_id = '{}'; ", id.replace('\'', "''")));
+            match input {
+                Input::Copy(rows) => connection.copy_in(&(name.unwrap_or_default() + sql), rows).await,
+                Input::Query(query, parameters) => {
+                    name.as_deref().into_iter().chain([sql]).try_for_each(|it| connection.run_binary(it, &[]))?;
+                    connection.run_binary(query, parameters)?;
+                    connection.sync().await
+                }
             }
         };
-        let name = request_id.map(|id| format!("SET tidemark.request_id = '{}'; ", id.replace('\'', "''")));
-        let answer = match input {
-            Input::Copy(rows) => connection.copy_in(&(name.unwrap_or_default() + sql), rows).await?,
-            Input::Query(query, parameters) => {
-                name.as_deref().into_iter().chain([sql]).try_for_each(|it| connection.run_binary(it, &[]))?;
-                connection.run_binary(query, parameters)?;
-                connection.sync().await?
+        let silence = async {
+            tokio::time::sleep(ANSWER_TIMEOUT).await;
+            while *is_unhurried && target.connect_to(next_node - 1).await.is_ok() {
+                tokio::time::sleep(ANSWER_TIMEOUT).await;
             }
+        };
+        let answer = tokio::select! {
+            answer = exchange => answer?,
+            () = silence => return Err(Failure::Lost(std::io::ErrorKind::TimedOut.into())),
         };
         self.connection = Some(connection);
         Ok(answer)

@@ -58,7 +58,7 @@ mod waited_read;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced, written_name};
-pub use cleanup::{awaiting_cleanup, clean_up, garbage};
+pub use cleanup::{Garbage, awaiting_cleanup, clean_up, clean_up_some, garbage, next_garbage};
 pub use command::{
     Argument, Command, CopyColumns, CopyEncoding, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion,
     SettingCall, Statement, Way,

@@ -11,7 +11,7 @@ use tidemark_base::{Access, NodeId, Position, Workload, encoding};
 use tidemark_core::{Attempt, Budget, Input, Outcome, ReadRequest, Refusal, Ticket};
 use tidemark_executor::{self as executor, Call, Program, Report, Statement};
 use tidemark_session::{request_for, validation_step};
-use tidemark_sql::{ALL_ROWS, Error, UnbuiltPart, Validation, ValidationStep, garbage, unbuilt_indexes};
+use tidemark_sql::{ALL_ROWS, Error, UnbuiltPart, Validation, ValidationStep, garbage, next_garbage, unbuilt_indexes};
 use tidemark_value::{Type, Value};
 
 use crate::check::Violation;
@@ -165,8 +165,8 @@ impl Simulation {
         if let Some(index) = abandoned {
             self.coverage.reach(Path::TrialExpired);
             self.begin_chore(node, &validation_step(&index, ValidationStep::Expire), Chore::Tidy);
-        } else if self.list(node, garbage).is_some_and(|found| !found.is_empty()) {
-            let program = Program::of(Call::new(Statement::plain(""), executor::Input::CleanUp));
+        } else if let Some(found) = self.list(node, next_garbage).filter(|found| !found.is_empty()) {
+            let program = Program::of(Call::new(Statement::plain(""), executor::Input::CleanUpOf(found)));
             self.begin_chore(node, &program, Chore::Tidy);
         }
     }

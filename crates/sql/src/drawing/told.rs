@@ -43,8 +43,14 @@ pub fn untold_counters(access: &mut dyn Access) -> Result<Vec<String>> {
     Ok(names)
 }
 
-pub fn tell_counters(access: &mut dyn Access) -> Result {
-    for sequence in Catalog::new(access).sequences()? {
+/// Those of the sequences that are `named`, or else of all.
+pub fn tell_counters(named: Option<&[String]>, access: &mut dyn Access) -> Result {
+    let mut catalog = Catalog::new(access);
+    let sequences = match named {
+        Some(names) => names.iter().filter_map(|name| catalog.sequence(name).transpose()).collect::<Result<_>>()?,
+        None => catalog.sequences()?,
+    };
+    for sequence in sequences {
         untold(&sequence, access)?.map_or(Ok(()), |counter| tell(&sequence, counter, access))?;
     }
     Ok(())

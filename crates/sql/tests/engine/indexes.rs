@@ -150,6 +150,29 @@ fn a_dropped_index_is_kept_up_unseen_until_every_site_has_heard() {
 }
 
 #[test]
+fn much_garbage_is_removed_in_parts_and_an_index_only_with_its_retirement() {
+    let mut database = loaded();
+    database.run("CREATE INDEX by_n ON copied (n)").unwrap();
+    database.run("DROP INDEX by_n").unwrap();
+    for statement in ["CREATE TABLE t# (id int PRIMARY KEY);", "DROP TABLE t#;"] {
+        database.run(&String::from_iter((0..300).map(|number| statement.replace('#', &number.to_string())))).unwrap();
+    }
+    let mut remove = |meanwhile: &str| {
+        let found = tidemark_sql::next_garbage(&mut database.memory).unwrap();
+        database.run(meanwhile).unwrap();
+        database.transaction(|database| tidemark_sql::clean_up_some(&found, &mut database.memory)).unwrap();
+        let left = tidemark_sql::garbage(&mut database.memory).unwrap();
+        (left.len(), left.iter().any(|id| id.is_index()))
+    };
+    let (first, _) = remove("ALTER TABLE copied RENAME TO other");
+    assert!((45..=46).contains(&first), "{first}");
+    assert_eq!(remove("ALTER TABLE other RENAME TO copied"), (1, true));
+    assert_eq!(remove("SELECT 1"), (0, false));
+    database.execute("INSERT INTO copied VALUES ('SGSIN', 2001, -1)", &[]).unwrap();
+    assert_eq!(database.memory.uncommitted_keys().len(), 1);
+}
+
+#[test]
 fn a_new_column_touches_no_row_and_shows_in_every_owners() {
     let mut database = loaded();
     database.run("ALTER TABLE copied ADD COLUMN m int NOT NULL DEFAULT 3").unwrap();

@@ -194,7 +194,7 @@ impl Import {
 
     fn carry_out(&self, progress: &Arc<Progress>) -> anyhow::Result<()> {
         self.once(progress, &joined(&self.before_rows)).context("cannot make the schema")?;
-        let (mut home, mut given_ids) = (Writer::new(self.endpoints.direct(&self.home)?, 0), Vec::new());
+        let (mut home, mut given_ids) = (self.writer()?, Vec::new());
         for (table, _) in self.statements.iter().filter_map(rows_in).filter(|(_, count)| *count > 0) {
             if self.id_column(&mut home, table)?.is_some() {
                 // As a restore's, so that the rows' versions start at 1.
@@ -227,11 +227,12 @@ impl Import {
         self.once(progress, &joined(&self.after_rows)).context("cannot add the foreign keys and the comments")?;
         given_ids.into_iter().try_for_each(|table| {
             // In PostgreSQL too, a sequence may have been behind its table's ids.
+            let refuse_ids = format!("ALTER TABLE {table} SET (tidemark.accepts_ids = off)");
             let pass = |ids: &IdColumn| self.runtime.block_on(ids.pass_stored(&self.endpoints, &self.topology));
             self.id_column(&mut home, table)?
                 .iter()
                 .try_for_each(pass)
-                .and_then(|()| self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = off)")))
+                .and_then(|()| self.once_by(self.writer()?.unhurried(), progress, &refuse_ids))
                 .with_context(|| format!("cannot make sure that new ids in {table} will differ from the file's"))
         })?;
         self.refreshes().iter().try_for_each(|Step { origin, text }| {
@@ -258,11 +259,18 @@ impl Import {
 
     /// Runs `sql` at the home as one transaction, unless an earlier run has.
     fn once(&self, progress: &Progress, sql: &str) -> anyhow::Result<()> {
+        self.once_by(self.writer()?, progress, sql)
+    }
+
+    fn writer(&self) -> anyhow::Result<Writer> {
+        Ok(Writer::new(self.endpoints.direct(&self.home)?, 0))
+    }
+
+    fn once_by(&self, mut home: Writer, progress: &Progress, sql: &str) -> anyhow::Result<()> {
         let request_id = progress.request_id(sql);
         if sql.is_empty() {
             return Ok(());
         }
-        let mut home = Writer::new(self.endpoints.direct(&self.home)?, 0);
         if progress.is_done(&request_id) {
             return self.runtime.block_on(progress.require_kept(&mut home, &request_id, None));
         }

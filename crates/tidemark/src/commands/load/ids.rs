@@ -118,6 +118,19 @@ impl IdColumn {
         let Some(sequence) = &self.sequence else { return Ok(()) };
         let mut range = None;
         for owner in topology.owners() {
+            if self.of.is_integer() {
+                let ends =
+                    ["ASC", "DESC"].map(|order| format!("({} ORDER BY 1 {order} LIMIT 1)", self.query(owner, "true")));
+                let mut site = Writer::new(endpoints.direct(&topology.writers(owner)[0])?, 0);
+                let found = site
+                    .read(&ends.join(" UNION ALL "))
+                    .await
+                    .with_context(|| format!("cannot read the ids of {owner}"))?;
+                for id in found.rows.iter().flatten().flatten() {
+                    range = widened(range, &wire::read_text(self.of, id)?);
+                }
+                continue;
+            }
             let note = |id| {
                 range = widened(range, &id);
                 Ok(())
@@ -125,6 +138,11 @@ impl IdColumn {
             self.each_stored(owner, "true", endpoints, topology, note).await?;
         }
         pass(sequence, range, endpoints, topology).await
+    }
+
+    fn query(&self, owner: &str, condition: &str) -> String {
+        let (Self { table, owner_column, .. }, name) = (self, quoted(&self.name));
+        format!("SELECT {name} FROM {table} WHERE {owner_column} = {} AND {condition}", literal(owner))
     }
 
     async fn each_stored(
@@ -135,8 +153,7 @@ impl IdColumn {
         topology: &Topology,
         mut take: impl FnMut(Value) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let (Self { table, owner_column, .. }, name) = (self, quoted(&self.name));
-        let all = format!("SELECT {name} FROM {table} WHERE {owner_column} = {} AND {condition}", literal(owner));
+        let (all, name) = (self.query(owner, condition), quoted(&self.name));
         let (mut site, mut after) = (Writer::new(endpoints.direct(&topology.writers(owner)[0])?, 0), String::new());
         loop {
             let page = site.read(&format!("{all}{after} ORDER BY {name} LIMIT {PAGE_ROWS}")).await;
