@@ -14,7 +14,7 @@ use super::{Machine, bare_plan, index_entry};
 use crate::catalog::{Catalog, ForeignKey, Index, RowRule, Table, TriedReference, null_test, quoted};
 use crate::compile::{CompiledRule, compile_rule};
 use crate::ddl::domain::proved_conditions;
-use crate::error::{Error, Result};
+use crate::error::{Checked, Error, Result};
 use crate::indexing::{self, Progress, STEP_BYTES, Stage};
 use crate::plan::{Reference, Write};
 use crate::validation;
@@ -160,7 +160,7 @@ impl Machine<'_> {
             for (key, stored) in rows.iter().filter(|_| compiled.is_lasting) {
                 // The row has passed it in its writer's zone, which nobody knows now.
                 let uses = Zone::uses();
-                if !machine.obeys(&compiled, table, key, stored)? && Zone::uses() == uses {
+                if machine.obeys(&compiled, table, key, stored)? != Ok(true) && Zone::uses() == uses {
                     let row = table.describe_key(&machine.slots[compiled.row..]);
                     breaches.push(format!("{}: {row} breaks {predicate}", table.name));
                 }
@@ -170,10 +170,10 @@ impl Machine<'_> {
     }
 
     /// Leaves the row in the slots.
-    fn obeys(&mut self, rule: &CompiledRule, table: &Table, key: &Bytes, stored: &Row) -> Result<bool> {
+    fn obeys(&mut self, rule: &CompiledRule, table: &Table, key: &Bytes, stored: &Row) -> Result<Checked<bool>> {
         self.access.spend(4 + table.columns.len() as u32)?;
         table.decode(key, &stored.value, self.access.placement(), &mut self.slots[rule.row..])?;
-        Ok(Error::apart(self.truth(&rule.expr))?.is_ok_and(|truth| truth != Some(false)))
+        Ok(Error::apart(self.truth(&rule.expr))?.map(|truth| truth != Some(false)))
     }
 
     /// As [`indexing::build`], for the validation of a rule. It ends at the first row that breaks the rule, unless that may be mended.
@@ -196,19 +196,22 @@ impl Machine<'_> {
                 break;
             }
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
-                let mut obeys = zone.apply(|| machine.obeys(&compiled, table, &key, &stored))?;
-                let (row, mut error) = (&machine.slots[compiled.row..], None);
+                let mut outcome = zone.apply(|| machine.obeys(&compiled, table, &key, &stored))?;
+                let row = &machine.slots[compiled.row..];
                 if trial.has_texts() {
-                    obeys &= index_entry(table, trial, owner, row, machine.access)?.is_none();
+                    let entry = index_entry(table, trial, owner, row, machine.access)?;
+                    outcome = entry.map_or(Ok(true), |entry| entry.error.map_or(Ok(false), |error| Err(*error)));
                 } else if let Some(Some(reference)) = &reference {
                     let values = reference.child_values(row)?;
-                    error = machine.orphans_error(reference, owner, values, &mut found)?;
+                    outcome = machine.orphans_error(reference, owner, values, &mut found)?.map_or(Ok(true), Err);
                 }
                 bytes += stored.value.len() / READ_PER_WRITTEN;
-                if obeys && error.is_none() {
+                if outcome == Ok(true) {
                     continue;
                 } else if !rule.may_be_mended(owner) {
-                    (progress.stage, progress.error) = (Stage::Failed, error);
+                    // It stands in for a scan by the statement itself, which would give the row's own error.
+                    (progress.stage, progress.error) =
+                        (Stage::Failed, outcome.err().filter(|_| rule.mended_owners.is_some()));
                     break 'pages;
                 }
                 bytes += key.len();

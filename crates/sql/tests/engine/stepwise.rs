@@ -60,6 +60,8 @@ fn a_last_row_that_breaks_it_fails_the_statement_unless_its_transaction_mends_th
     for (statement, bad, good, code) in [
         ("ALTER TABLE large ADD CHECK (n > 0)", "n = 0", "n = 1", "23514"),
         ("ALTER TABLE large ADD CHECK (is_small(n))", "n = 100", "n = 1", "23514"),
+        ("ALTER TABLE large ADD CHECK (1 / n > 0)", "n = 0", "n = 1", "22012"),
+        ("ALTER TABLE large ADD CHECK (is_small(1 / n))", "n = 0", "n = 1", "22012"),
         ("ALTER TABLE large ALTER n SET NOT NULL", "n = NULL", "n = 1", "23502"),
         ("ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "n = 0", "n = 1", "23514"),
         (KEY, "land = 4", "land = NULL", "23503"),
