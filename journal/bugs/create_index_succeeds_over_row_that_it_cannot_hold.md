@@ -6,11 +6,11 @@
 
 **Cause.** A plain index is built in the background, and only that port's `tidemark.indexes` showed a part that had failed.
 
-**Fix.** Each node reports its site's failed parts, and `status` names them among its troubles until the row is changed or the index dropped.
+**Fix.** If an entry has a value of unbounded size, each owner first tries its first 16,384 rows, in a validation that stores nothing, and the statement fails with `54000` (`fit_first_rows` in `sql/src/ddl/index.rs`). Where one site writes all the rows, the statement tries those itself.
+Each node also reports its site's failed parts, and `status` names them among its troubles until the row is changed or the index dropped.
 
-**Left.** The statement itself still succeeds where PostgreSQL gives `54000`. No answer is wrong, since that port scans. To fail it, every index with a
-text column would have to wait for all sites to build it, and the owner's column is text. The manual promises that it returns at once.
+**Left.** For a later row the statement still succeeds where PostgreSQL gives `54000`. No answer is wrong, since that port scans. To fail it, it would have to wait for minutes on a large table, and the manual promises that it does not.
 
-**Cost.** None.
+**Cost.** On a table of several sites such a statement takes one more change of the schema and a round of verdicts. CONCURRENTLY does without.
 
-**Test.** `tests/defects/sql/create_index_succeeds_over_row_that_it_cannot_hold.py`.
+**Test.** `tests/defects/sql/create_index_succeeds_over_row_that_it_cannot_hold.py`, and `an_index_is_refused_for_a_first_row_of_any_owner_that_is_too_long` in `crates/sql/tests/engine/stepwise.rs`.

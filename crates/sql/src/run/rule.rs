@@ -11,7 +11,7 @@ use tidemark_value::{SqlError, Value};
 
 use super::references::Written;
 use super::{Machine, bare_plan, index_entry};
-use crate::catalog::{Catalog, ForeignKey, Index, RowRule, Table, TriedReference, null_test, quoted};
+use crate::catalog::{Catalog, ForeignKey, Index, IndexEntry, RowRule, Table, TriedReference, null_test, quoted};
 use crate::compile::{CompiledRule, compile_rule};
 use crate::ddl::domain::proved_conditions;
 use crate::error::{Checked, Error, Result};
@@ -30,9 +30,9 @@ impl Machine<'_> {
         for (expr, trial) in write.checks.iter().skip(table.checks.len()).zip(&table.rules_on_trial) {
             let Some(rule) = &trial.rule else { continue };
             let mut obeys = Error::apart(rule.zone()?.apply(|| self.truth(expr)))?.is_ok_and(|it| it != Some(false));
-            if trial.has_texts() {
+            if trial.has_texts() || rule.fitted_rows.is_some() {
                 let row = &self.slots[self.frame + write.row..];
-                obeys &= index_entry(table, trial, owner, row, self.access)?.is_none();
+                obeys &= judge_entry(rule, index_entry(table, trial, owner, row, self.access)?) == Ok(true);
             }
             if let Some(tried) = rule.reference.as_deref().filter(|it| it.keeper.is_some()) {
                 let row = self.row(write);
@@ -198,9 +198,8 @@ impl Machine<'_> {
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
                 let mut outcome = zone.apply(|| machine.obeys(&compiled, table, &key, &stored))?;
                 let row = &machine.slots[compiled.row..];
-                if trial.has_texts() {
-                    let entry = index_entry(table, trial, owner, row, machine.access)?;
-                    outcome = entry.map_or(Ok(true), |entry| entry.error.map_or(Ok(false), |error| Err(*error)));
+                if trial.has_texts() || rule.fitted_rows.is_some() {
+                    outcome = judge_entry(rule, index_entry(table, trial, owner, row, machine.access)?);
                 } else if let Some(Some(reference)) = &reference {
                     let values = reference.child_values(row)?;
                     outcome = machine.orphans_error(reference, owner, values, &mut found)?.map_or(Ok(true), Err);
@@ -217,6 +216,9 @@ impl Machine<'_> {
                 bytes += key.len();
                 validation::note_suspected_row(trial, &key, machine.access)?;
             }
+            if rule.fitted_rows.is_some_and(|rows| progress.rows >= rows || bytes >= STEP_BYTES) {
+                progress.stage = Stage::Built;
+            }
             if progress.stage != Stage::Building || bytes >= STEP_BYTES {
                 break;
             }
@@ -228,5 +230,14 @@ impl Machine<'_> {
             validation::give_verdict(trial, owner, progress, machine.access)?;
         }
         indexing::save(trial, owner, progress, machine.access)
+    }
+}
+
+/// Whether a row obeys a `rule` that goes by the row's entry in its validation.
+fn judge_entry(rule: &RowRule, entry: Option<IndexEntry>) -> Checked<bool> {
+    match entry {
+        None => Ok(true),
+        Some(entry) if rule.fitted_rows.is_some() => Ok(!entry.is_too_long()),
+        Some(entry) => entry.error.map_or(Ok(false), |error| Err(*error)),
     }
 }
