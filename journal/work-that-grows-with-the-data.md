@@ -17,7 +17,7 @@ A validation knows only what is committed, so three things had to be added.
 - **Foreign keys.** A child that has been tried can lose its parent. To list lost parents for the end would need a scan of the children there. So a first validation keeps each parent that has a child, and the second, on the children, names it.
   If the first ends early, the second is worth nothing and is begun again. A key that is in force as `NOT VALID` keeps its parents itself, so its cascades go on.
 
-A CHECK writes nothing, so its steps have 16 times an index's pages.
+A CHECK writes nothing, so its steps have 16 times an index's pages. A foreign key first had an index's pace, which was 34,000 rows a second beside 400 writes, and now has 4 times the pages.
 
 ## Reading
 

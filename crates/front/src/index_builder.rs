@@ -27,9 +27,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// with this many writes a second, and more in proportion at a quieter one.
 const BUSY_RATE: f64 = 1000.0;
 const PAGES_MAX: f64 = 32.0;
-/// A step that only reads has this many pages for each of those, up to the second number.
-const READ_PAGES: u32 = 16;
-const READ_PAGES_MAX: u32 = 128;
+/// A [lighter](UnbuiltPart::lightness) step grows no further than at a site that could take this many pages of an index.
+const LIGHT_PAGES_MAX: u32 = 8;
 /// After a step of one page. Larger ones get less.
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
 /// A failover or a pause at a site that a step needs is over sooner.
@@ -62,13 +61,13 @@ pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<tokio::sync
         slow.retain(|part| parts.contains(part));
         let mut resumed = std::mem::take(&mut interrupted);
         for part in parts {
-            let (UnbuiltPart { index, owner, is_validation, is_light }, began) = (&part, backend.now());
+            let (UnbuiltPart { index, owner, is_validation, lightness }, began) = (&part, backend.now());
             // Its first count is a guess, and the statement that made the index may have built a page.
             let (mut rows_built, mut has_asked) = resumed.remove(&part).map_or((0, false), |rows| (rows, true));
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
             let obstacle = loop {
-                let pages = load.pages() * if *is_light { READ_PAGES } else { 1 };
-                let pages = if slow.contains(&part) { 1 } else { pages.min(READ_PAGES_MAX).into() };
+                let pages = load.pages().max(load.pages().min(LIGHT_PAGES_MAX) * lightness);
+                let pages = if slow.contains(&part) { 1 } else { pages.into() };
                 match step(&*backend, index, owner, rows_built, pages).await {
                     Ok(Some((rows, advanced))) => {
                         let has_rival = !advanced && std::mem::replace(&mut has_asked, true);

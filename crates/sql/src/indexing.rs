@@ -66,8 +66,8 @@ pub struct UnbuiltPart {
     pub index: String,
     pub owner: String,
     pub is_validation: bool,
-    /// Whether its steps only read the table's rows, as those of a CHECK do.
-    pub is_light: bool,
+    /// How many of its pages cost the site as much as one of an index does. A rule's write nothing, but a foreign key's look for parents.
+    pub lightness: u32,
 }
 
 /// The parts that this site should go on building. A group's part falls to its first member,
@@ -101,8 +101,8 @@ pub fn unfinished_indexes(access: &mut dyn Access) -> Result<UnfinishedIndexes> 
             if progress.stage == Stage::Building || lacks_verdict(index, owner, &progress, access)? {
                 let (owner, is_validation) = (access.placement().owner_name(owner).to_owned(), index.is_validating());
                 let at = if is_validation { 0 } else { unbuilt.len() };
-                let is_light = index.rule.as_ref().is_some_and(|rule| rule.reference.is_none());
-                unbuilt.insert(at, UnbuiltPart { index: index.name.clone(), owner, is_validation, is_light });
+                let lightness = index.rule.as_ref().map_or(1, |rule| if rule.reference.is_some() { 4 } else { 16 });
+                unbuilt.insert(at, UnbuiltPart { index: index.name.clone(), owner, is_validation, lightness });
             } else if progress.stage == Stage::Failed && index.is_in_force() {
                 failed.push((index.name.clone(), access.placement().owner_name(owner).to_owned()));
             }
