@@ -26,3 +26,20 @@ It now goes through the cursor's stream, after its call has been answered. Small
 
 A run that waits for its client must end some time, and the next had to pass all earlier rows. A **bookmark** is the span of the scan's latest page and the count of rows before it. It is noted for each page and not for each row,
 so that it costs a booking nothing, and it serves indexes and both directions alike. With it a block needs no waiting run at all, which is the way out when none is to be had.
+
+## At size
+
+One run each, with the debug build, on four cores of a machine that had several times too much to do. So the times are pessimistic. The budget was 1,280 MiB, and no write was refused.
+
+| job | beside | took | the writes' median, 99th percentile and worst, in ms |
+| --- | --- | --- | --- |
+| nothing, on 40 million rows | about 400 writes a second | | 6, 18, 44 |
+| `pg_dump` of those, 1 GB | the same | 70 s | 3, 15, 79 |
+| `pg_dump` of two owners' wide rows, 4.8 GB, half from a copy that is being written | the same | 161 s | 4, 15, 86 |
+| 50,000 rows of a cursor at row 39 million, after a pause of 23 s | the same | 0.1 s | |
+| CHECK on the 40 million | the same | 88 s | 6, 17, 202 |
+| foreign key on those, at an index's pace | the same | stopped at 19 million, after about 10 minutes | |
+| foreign key on 2 million, at the pace that was kept | 1,000 a second, each to one of the 100 parents and to a new child | 67 s | 6, 18, about 130 |
+| a subscriber's first copy of 2 million wide rows, and `pg_dump` beside it | | 98 s | |
+
+The node's peak stayed at the 582 MiB of the load. With each of three nodes paused in turn, the leader among them, a foreign key's count of rows never fell, and the statement took 12 to 14 s each time.

@@ -11,6 +11,6 @@ Each node also reports its site's failed parts, and `status` names them among it
 
 **Left.** For a later row the statement still succeeds where PostgreSQL gives `54000`. No answer is wrong, since that port scans. To fail it, it would have to wait for minutes on a large table, and the manual promises that it does not.
 
-**Cost.** On a table of several sites such a statement takes one more change of the schema and a round of verdicts. CONCURRENTLY does without.
+**Cost.** On a table of several sites such a statement takes one more change of the schema and a round of verdicts. With two sites 40 ms apart it took 0.55 to 0.87 s in place of 0.2, and ten in one transaction 6.9 s in place of 0.2. CONCURRENTLY does without.
 
 **Test.** `tests/defects/sql/create_index_succeeds_over_row_that_it_cannot_hold.py`, and `an_index_is_refused_for_a_first_row_of_any_owner_that_is_too_long` in `crates/sql/tests/engine/stepwise.rs`.

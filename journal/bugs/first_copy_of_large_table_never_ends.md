@@ -15,4 +15,4 @@ One row of several megabytes, or 32 other waiting streams, made the rest be comp
 
 **Left.** A `COPY (query)` that sorts or groups, one that other statements follow in the same request, and a plain SELECT are still one run.
 
-**Test.** `tests/defects/limits/first_copy_of_large_table_never_ends.py`, and three tests of `COPY` in `crates/tidemark/tests/sessions/streams.rs`.
+**Test.** `tests/defects/limits/first_copy_of_large_table_never_ends.py`, which now ends once it sees that the first row comes at once, and three tests of `COPY` in `crates/tidemark/tests/sessions/streams.rs`.
