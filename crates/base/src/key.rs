@@ -27,15 +27,6 @@ impl TableId {
     /// Set in the serial of a temporary table. That is a session's own name for it, which the executor puts behind a prefix.
     pub const TEMPORARY: u32 = 1 << 29;
 
-    /// A site's own table of the notifications that it has lately committed. Users' tables have lower serials.
-    pub const NOTIFICATIONS: Self = Self { layout: LayoutId::PRIVATE, serial: Self::TEMPORARY - 1 };
-
-    /// The same for the claims on its rows, which need no change feed.
-    pub const CLAIMS: Self = Self { layout: LayoutId::PRIVATE, serial: Self::INDEX | Self::NOTIFICATIONS.serial };
-
-    /// And for its replication slots.
-    pub const SLOTS: Self = Self { layout: LayoutId::PRIVATE, serial: Self::CLAIMS.serial - 1 };
-
     pub fn is_temporary(self) -> bool {
         self.serial & Self::TEMPORARY != 0 && self.layout == LayoutId::PRIVATE
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
-use tidemark_base::{Access, CatalogUses, FunctionUses, Stop, TableId};
+use tidemark_base::{Access, CatalogUses, FunctionUses, Stop};
 use tidemark_value::{Context, Shape, SqlState, Type, Value, Zone};
 
 use crate::catalog::{Catalog, Dependency, Function};
@@ -272,8 +272,8 @@ impl Engine {
         let ids: HashMap<_, _> = all_tables.iter().map(|table| (&table.name, table.id)).collect();
         let sequences = Catalog::new(access).sequences()?.into_iter();
         let counters = sequences.map(|it| (it.counters, it.owned_by.and_then(|(table, _)| ids.get(&table).copied())));
-        let others = [(TableId::NOTIFICATIONS, None), (TableId::CLAIMS, None)];
-        let others = Vec::from_iter(others.into_iter().filter(|_| !functions.is_empty()));
+        let others = tidemark_base::Housekeeping::those_with_rows().map(|table| (table, None));
+        let others = Vec::from_iter(others.filter(|_| !functions.is_empty()));
         Ok(CatalogUses { tables, functions, hidden: counters.chain(others).collect() })
     }
 

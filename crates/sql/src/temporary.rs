@@ -18,7 +18,7 @@ use crate::error::{Result, SqlError, fail, sqlstate};
 pub const CATALOG: Fragment =
     Fragment { table: TableId { layout: LayoutId::PRIVATE, serial: TableId::TEMPORARY }, owner: OwnerId(0) };
 /// Like an index, it has no change feed.
-pub const ROOMS: TableId = TableId { serial: TableId::TEMPORARY | TableId::INDEX, ..CATALOG.table };
+pub const ROOMS: TableId = tidemark_base::Housekeeping::Rooms.treatment().id;
 const PREFIX_BYTES: usize = Fragment::BYTES + size_of::<i64>();
 const PAGE_ROWS: usize = 1024;
 /// In a session's catalog, before the id of a table or an index that has been given up with rows in it.

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{ClusterView, Fragment, Holding, LayoutId, Mode, SiteId, Stop, TableId};
+use tidemark_base::{ClusterView, Fragment, Holding, LayoutId, Mode, SiteId, Stop};
 
 use super::{Run, Usage};
 
@@ -19,8 +19,9 @@ impl<'a> Run<'a> {
         let is_granted =
             || plan.accepts_writes(fragment.owner, client) || plan.placement.writers(fragment.owner).contains(&client);
         // These go with the rows of whichever owner it has been sent here for.
-        let is_companion = [TableId::CLAIMS, TableId::NOTIFICATIONS].contains(&fragment.table);
-        is_companion || fragment.table.layout == LayoutId::REQUESTS || fragment.is_users() && is_granted()
+        fragment.table.goes_with_rows()
+            || fragment.table.layout == LayoutId::REQUESTS
+            || fragment.is_users() && is_granted()
     }
 
     pub(super) fn destination_of(&self, fragment: Fragment) -> Option<SiteId> {

@@ -35,7 +35,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, ClusterView, Direction, Fragment, Keys, Moment, Position, SiteId, Stop, TableId, Workload, allocated,
+    Access, ClusterView, Direction, Fragment, Keys, Moment, Position, SiteId, Stop, Workload, allocated,
 };
 
 pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
@@ -290,9 +290,9 @@ impl<'a> Run<'a> {
         let summary_changes = SummaryChanges::find(&*context.executor, &self.frontier.own, &self.writes, stored)?;
         let (mut discarded, mut discarded_additions) = (Vec::new(), Vec::new());
         if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
-            // No other run has a notification's key, so there is nothing to queue for.
-            let is_lasting = |key: &&Bytes| Fragment::of(key).table != TableId::NOTIFICATIONS;
-            discarded.extend(self.writes.keys().filter(is_lasting).take(DISCARDED_MAX).cloned());
+            let treatment = |key: &Bytes| tidemark_base::Housekeeping::treatment_of(Fragment::of(key).table);
+            let is_contended = |key: &&Bytes| treatment(key).is_none_or(|it| it.is_contended);
+            discarded.extend(self.writes.keys().filter(is_contended).take(DISCARDED_MAX).cloned());
             let grows = |&it: &Fragment| !it.is_schema() && self.writes.within(it).any(|(_, existed, _)| !existed);
             discarded_additions.extend(self.writes.fragments().filter(grows));
             // A block that lost at its FOR UPDATE has not come to the write of that row.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, NodeId, OutagePolicy, Placement, SiteId};
+use bytes::Bytes;
+use tidemark_base::{Fragment, LayoutId, NodeId, OutagePolicy, Placement, Position, SiteId};
 use tidemark_core::{Outcome, Queueing, Refusal};
 
 use super::rows::{Rows, last_writes};
@@ -55,8 +56,7 @@ impl Simulation {
                     was_in_reach(began)
                         || self.has_suspended(id, node, peer)
                         || was_in_reach(began.saturating_sub(self.excess_round_trip(node.site, peer)))
-                        || value.is_none()
-                            && !Rows::of(&self.history, self.remains().as_ref()).was_there(key, finished.position),
+                        || value.is_none() && !self.has_surely_found(node.site, key, finished.position),
                     Availability,
                     "T{id} began long after its eager peer {} was cut off, but committed",
                     self.placement().site_name(peer)
@@ -72,6 +72,11 @@ impl Simulation {
         );
         self.check_own_rows_stay_usable(submission, outcome)?;
         self.check_punctuality(submission, outcome)
+    }
+
+    /// A site that has been given up does not see what its heir has written.
+    fn has_surely_found(&self, site: SiteId, key: &Bytes, position: Position) -> bool {
+        !self.is_given_up(site) && Rows::of(&self.history, self.remains().as_ref()).was_there(key, position)
     }
 
     /// Whether the log at `node` says that `peer` is no eager peer for now, and its site was entitled to say so.

@@ -63,7 +63,7 @@ impl Simulation {
     }
 
     /// The disks of a lost site may show a commit that is lost with it, so a repeat at its heir would seem to be a second.
-    pub(super) fn is_given_up(&self, site: SiteId) -> bool {
+    pub(crate) fn is_given_up(&self, site: SiteId) -> bool {
         self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == site)
             && self.retiring.first_asked_at.is_some()
     }

@@ -17,7 +17,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Fragment, LayoutId, SiteId, TableId, Tick, encoding};
+use tidemark_base::{Access, Fragment, SiteId, TableId, Tick, encoding};
 
 pub(crate) use self::holders::rooms_in_use;
 use self::holders::{Holders, holder_key, lease_key};
@@ -27,8 +27,7 @@ use crate::error::{Result, SqlError, fail, sqlstate};
 use crate::temporary::Room;
 
 const TERM: Duration = Duration::from_secs(15);
-/// No table has this serial.
-const HOLDERS: TableId = TableId { layout: LayoutId::PRIVATE, serial: TableId::INDEX };
+const HOLDERS: TableId = tidemark_base::Housekeeping::LockHolders.treatment().id;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Lock {

@@ -29,7 +29,6 @@ use crate::site::Frontier;
 /// Notifications and claims that have been written within this time stay late through a new choice, which could otherwise come
 /// between a block's tries.
 const KEPT_FOR: Duration = Duration::from_secs(10);
-const HIDDEN: [TableId; 2] = [TableId::NOTIFICATIONS, TableId::CLAIMS];
 
 pub(in crate::leader) struct Terms {
     context: Arc<Context>,
@@ -68,7 +67,7 @@ impl Terms {
         let choice = &pending.frontier.choice;
         let tables = || written.iter().map(|it| it.table).filter(|table| table.layout >= LayoutId::PRIVATE);
         let unlisted = || tables().filter(|table| !choice.late.contains_key(table));
-        if unlisted().all(|table| table.is_index() || HIDDEN.contains(&table))
+        if unlisted().all(|table| table.is_index() || table.goes_with_rows())
             && tables().any(|table| choice.late.contains_key(&table))
         {
             self.new_indexes.extend(unlisted().map(|index| (index, (choice.made, now))));
@@ -114,7 +113,7 @@ impl Terms {
         self.move_unasked(now, leases, pending);
         let frontier = &pending.frontier;
         self.new_indexes.retain(|&index, &mut (made, written)| {
-            let is_kept = HIDDEN.contains(&index) && now.since(written) < KEPT_FOR;
+            let is_kept = index.goes_with_rows() && now.since(written) < KEPT_FOR;
             (made == frontier.choice.made || is_kept) && !frontier.is_dropped(index)
         });
         let late_count = frontier.own.late.len();

@@ -44,7 +44,7 @@ impl Foresight {
         let is_needed = |table: &TableId| has_verdict(table, true) || is_written(&in_late, table);
         let is_needed = |table: &TableId| match uses.hidden.get(table) {
             Some(Some(filled)) => is_needed(filled),
-            _ => [TableId::NOTIFICATIONS, TableId::CLAIMS].contains(table) || is_needed(table),
+            _ => table.goes_with_rows() || is_needed(table),
         };
         let mut hidden = Vec::from_iter(uses.hidden.keys().copied());
         hidden.sort_by_key(|table| !is_needed(table));
