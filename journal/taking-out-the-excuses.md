@@ -13,6 +13,7 @@
 | The simulator, of the core | An unknown outcome, or "unreachable", at any time | A fault or a change of placement within 5 s. |
 | | A stale read of a deleted row, or in a scan that reached its limit | The rule of freshness, for each deletion that found a row, and up to a scan's last key. |
 | | Any write with a deletion in it, without its eager peer | The peer, unless the deletion found no row. |
+| | After bad lines, a fifth more messages than usual, on top of any rise in marks and comparisons | Each of the three within its own bound. In 120 seeds the other messages rose by 7% at most, and marks by 38%. |
 | `verify` | Any refusal in a calm | None, unless the machine or its disk stood still. |
 | | One success in four beside a fault | Three in four, and half of the reads fresh. |
 | | Silence and refusals at the clients of counters | The same bounds as at the others. |
@@ -45,7 +46,6 @@ Another explains the "doubtful `55000`" of a unique index. In `--calm` seed 3100
 
 ## What is still lax
 
-- The check of amplification allows for comparisons and marks in one sum.
 - The replay test passes "holds no copy" for any first attempt with an id, since it does not record whether `tidemark.at` was set.
 - No planted mistake shows the new checks of deletions at work. That of refusals has one, and `verify` has planted records.
 - A lag is excused by the worst clock's error.

@@ -137,7 +137,7 @@ impl Simulation {
     /// Repair must not outlive its fault. For a cluster that has been healed, and has settled. What is usual for it shows once all
     /// leaders have been restarted together, and so have forgotten all that they were repairing. One at a time, each could catch it again.
     pub(crate) fn check_amplification(&mut self) -> Result<(), Violation> {
-        let Traffic { messages, probes, comparisons, marks, .. } = self.watch_lines()?;
+        let after @ Traffic { messages, probes, comparisons, marks, .. } = self.watch_lines()?;
         ensure!(
             5 * probes <= messages - probes,
             Progress,
@@ -150,9 +150,14 @@ impl Simulation {
         // A restart also moves the schedule of comparisons, and sets the sites' times right, so that two marks may share a packet.
         let usual = self.watch_lines()?;
         let sites = self.placement().sites().count() as u64;
-        let of_comparisons = comparisons.saturating_sub(usual.comparisons).min(COMPARING_MAX * sites * (sites - 1));
-        let usual = usual.messages + of_comparisons + marks.saturating_sub(usual.marks).min(usual.marks);
-        ensure!(5 * messages <= 6 * usual, Progress, "{messages} messages long after the heal, and {usual} are usual");
+        let rest = |it: Traffic| it.messages - it.marks - it.comparisons;
+        for (what, count, most) in [
+            ("comparisons", comparisons, usual.comparisons + COMPARING_MAX * sites * (sites - 1)),
+            ("packets with new marks", marks, 2 * usual.marks),
+            ("other messages", rest(after), rest(usual) * 6 / 5),
+        ] {
+            ensure!(count <= most, Progress, "{count} {what} long after the heal, where {usual:?} is usual");
+        }
         Ok(())
     }
 

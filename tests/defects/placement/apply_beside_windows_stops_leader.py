@@ -35,9 +35,9 @@ def keep_booking(site, partner):
             try:
                 sql(connection, "BEGIN"), sql(connection, FREE % partner)
                 # The first snapshots may be from before the row was made.
-                for (free,) in sql(connection, FREE % site):
+                for (free,) in (found := sql(connection, FREE % site)):
                     sql(connection, f"UPDATE sailings SET free = {free - 1} WHERE port = '{site}' AND k = 1")
-                sql(connection, "COMMIT"), counts.update(["booked"])
+                sql(connection, "COMMIT"), counts.update(booked=len(found))
             except psycopg2.Error:
                 sql(connection, "ROLLBACK")
 
