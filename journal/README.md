@@ -110,6 +110,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Ten minutes without a port, and a power cut](long-outages.md)
 - [A reseed must end, and must not crash its writer](reseeding.md)
 - [A fill, a reseed and a check outlast their leaders](jobs-that-outlast-leaders.md)
+- [Compacting came in waves](compacting-in-waves.md)
 - [When most of a site's disks are bad](restart-rule.md)
 - [A site that restarts as a whole takes no writes until it has heard](whole-restarts.md)
 - [A relay cannot forge a stream](relayed-streams.md)

@@ -6,7 +6,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - The long form of the simulator's test of overload fails [seed 105 of 120](one-door.md#what-the-simulator-asserts).
 - By reading, DDL under a loop over a table that is joined `ON false` gets `55006`, where PostgreSQL passes it.
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.
-- **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.
 - **With `outages = "carry"`, a block lost three times with no fault** (`simulate --carry --seed 1766` near `de9fcf27`). The later fix of the last try's fence may be its cure.
 - **Four of 15,000 seeds at `7c3033ae` failed, and have not been run again.** Two seem to be the checks' own errors, and those checks have been changed:
   - `--carry` 910010114, "committed after its eager peer was cut off". The peer had been suspended. The check asks the answering node, whose store had been set aside by then.
@@ -26,7 +25,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - By reading, under `accepts_ids`, deleting a row that had moved to a higher floor lifts every owner's new rows by about 2^33. That may cancel the half step of `version_after_move`.
 - At `91cf2b43`, `--mixed --unique` 990004857 (a block keeps losing) fails. It was not traced.
 - Among 100 ports, [a port whose machine was starved](pushed-to-the-limits.md#faults-at-peak) sent four times its usual packets while three others were cut off, and lost its quorum. They were not counted by kind; searches for detours are the guess.
-- Among 100 ports, [compacting took 6 cores at 50 transactions a second](full-size-again.md#what-stands-in-the-way), minutes after the load. What starts it is not known.
-  Its nodes then logged that too few can vote, and advised starting the others, which had never stopped.
+- Among 100 ports, compacting took 6 cores minutes after the load, [perhaps for that load](compacting-in-waves.md). Nodes then [logged that too few can vote](full-size-again.md#what-stands-in-the-way), and advised starting the others, which had never stopped.
 - `verify` on 20 ports fails "what a fault does not touch goes on" when [90 links are cut](cycles.md#checks), as `5578debd` does.
 - `mixed` at peak had 14 of `55T02` in one run, with no older build beside it.

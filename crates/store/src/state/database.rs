@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rocksdb::{ColumnFamily, DB, FlushOptions, WriteBatch};
@@ -33,6 +33,8 @@ pub struct Database {
     /// Whether a write buffer may have a dropped span. RocksDB steps over its rows there one by one, and does not count them as
     /// tombstones, so only an upper bound keeps a scan out of them. It changes only while `written` is held.
     pub has_unflushed_drop: AtomicBool,
+    /// About how many old versions and deletions scans have stepped over, since upkeep last looked.
+    pub wasted_steps: AtomicU64,
     pub cache: RowCache,
     pub bales: Bales,
     pub dirty: Mutex<Generations>,
@@ -98,6 +100,7 @@ impl Database {
             iterators: Iterators::new(rocks.clone()),
             rocks,
             has_unflushed_drop: AtomicBool::new(false),
+            wasted_steps: AtomicU64::new(0),
             cache: RowCache::new(budget.row_cache_bytes),
             bales: Bales::default(),
             dirty: Mutex::new(Generations::new()),

@@ -3,7 +3,7 @@
 //! A hot row has thousands of versions, and collection turns them into as many tombstones. A scan steps over a few,
 //! which is cheapest for ordinary rows, and seeks past the rest.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rocksdb::{DBRawIterator, ErrorKind, ReadOptions};
@@ -83,16 +83,19 @@ pub fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit
     let (mut from, end) = (encoding::bound(&span.start), encoding::bound(&span.end));
     let mut scan = |iterator: &mut DBRawIterator, from: &mut Key| {
         database.waits.time(|| iterator.seek(&from));
-        let mut cursor = Cursor { iterator, steps_max: STEPS_MAX };
+        let mut cursor = Cursor { iterator, steps_max: STEPS_MAX, waste: Waste(0, &database.wasted_steps) };
         while !cursor.has_given_up() {
             let Some((key, value)) = current(cursor.iterator)?.filter(|(key, _)| **key < *end) else { return Ok(true) };
             let row = encoding::row_of(key);
             *from = if encoding::position_of(key) > at {
                 encoding::version_key(Key::from_slice(row), at)
-            } else if visit(&encoding::key_of(row), encoding::decode_version(key, value)?).is_continue() {
-                encoding::after_row(row)
             } else {
-                return Ok(true);
+                let version = encoding::decode_version(key, value)?;
+                cursor.waste.0 += usize::from(version.value.is_none());
+                if visit(&encoding::key_of(row), version).is_break() {
+                    return Ok(true);
+                }
+                encoding::after_row(row)
             };
             cursor.advance(from);
         }
@@ -113,6 +116,7 @@ pub fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit
 pub fn scan_backward(database: &Database, span: &Span, at: Position, visit: Visit<Version>) -> Result<(), DiskError> {
     let mut iterator = database.rocks.raw_iterator_opt(within(span));
     database.waits.time(|| iterator.seek_to_last());
+    let mut waste = Waste(0, &database.wasted_steps);
     while let Some((key, _)) = current(&iterator)? {
         let row = Key::from_slice(encoding::row_of(key));
         let (mut found, mut steps) = (None, 0);
@@ -130,6 +134,7 @@ pub fn scan_backward(database: &Database, span: &Span, at: Position, visit: Visi
             iterator.prev();
             steps += 1;
         }
+        waste.0 += steps - usize::from(found.as_ref().is_some_and(|it| it.value.is_some()));
         if found.is_some_and(|version| visit(&encoding::key_of(&row), version).is_break()) {
             break;
         }
@@ -142,6 +147,19 @@ struct Cursor<'a, 'rocks> {
     iterator: &'a mut DBRawIterator<'rocks>,
     /// Falls while stepping does not pay: a hot row's neighbours are often hot too.
     steps_max: usize,
+    waste: Waste<'a>,
+}
+
+/// The steps of one scan that have led to no row. They are added to the store's when it ends.
+struct Waste<'a>(usize, &'a AtomicU64);
+
+impl Drop for Waste<'_> {
+    fn drop(&mut self) {
+        // A few are no reason to share a cache line.
+        if self.0 > 4 * STEPS_MAX {
+            self.1.fetch_add(self.0 as u64, Relaxed);
+        }
+    }
 }
 
 impl Cursor<'_, '_> {
@@ -150,12 +168,12 @@ impl Cursor<'_, '_> {
         for _ in 0..self.steps_max {
             self.iterator.next();
             match self.iterator.key() {
-                Some(key) if key < target => {}
+                Some(key) if key < target => self.waste.0 += 1,
                 None if self.has_given_up() => break,
                 _ => return self.steps_max = STEPS_MAX.min(self.steps_max + 1),
             }
         }
-        self.steps_max = self.steps_max.div_ceil(2);
+        (self.steps_max, self.waste.0) = (self.steps_max.div_ceil(2), self.waste.0 + STEPS_MAX);
         self.iterator.seek(target);
     }
 

@@ -2,10 +2,12 @@
 //! the store is written.
 //!
 //! Only a compaction collects, only flushes start one, and only a flush brings a retention into force. Left to fill
-//! its write buffers, a quiet store might do none of that for hours.
+//! its write buffers, a quiet store might do none of that for hours. But each compaction rewrites the whole of the next level, which in a
+//! small store is all of it. So flushes are hurried only as far as new versions, and scans that stumble over old ones, pay for that.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -13,12 +15,19 @@ use std::time::Duration;
 use tidemark_core::DiskError;
 
 use super::database::Database;
-use super::options::LEVEL_ZERO_FILES;
+use super::options::{LEVEL_ZERO_FILES, ROWS};
+use crate::error::from_rocks;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const SWEEPS_A_ROUND: u64 = 15;
 /// Fewer new versions than this are not worth a compaction.
 const VERSIONS_MIN: u64 = 10_000;
+/// How many entries a compaction may rewrite for each new version.
+const ENTRIES_A_VERSION: u64 = 4;
+/// A scan that steps over this many old versions pays as much as a new version does.
+const STEPS_A_VERSION: u64 = 32;
+/// Enough that a compaction starts after some versions' retention has come into force.
+const FLUSHES_OWED: u64 = LEVEL_ZERO_FILES as u64 + 2;
 /// A retention waits no longer than this for its flush.
 const ROUNDS_UNFLUSHED_MAX: u32 = 20;
 
@@ -34,7 +43,10 @@ pub struct Upkeep {
 struct Rounds {
     /// How many versions had been written when flushes were last found to be owed.
     version_count: u64,
-    flushes_owed: i32,
+    flushes_owed: u64,
+    /// What has been paid towards them, in entries, and how many versions had been written when that was last added to.
+    credit: u64,
+    credited_count: u64,
     /// The rounds since the last flush.
     unflushed: u32,
 }
@@ -67,19 +79,36 @@ impl Rounds {
         let version_count = database.written.lock().version_count;
         let has_retention = database.retention.lock().is_unflushed;
         if version_count - self.version_count >= VERSIONS_MIN {
-            // Enough that a compaction starts after these versions' retention has come into force.
-            (self.version_count, self.flushes_owed) = (version_count, LEVEL_ZERO_FILES + 2);
+            (self.version_count, self.flushes_owed) = (version_count, FLUSHES_OWED);
         }
+        let new_versions = version_count - std::mem::replace(&mut self.credited_count, version_count);
+        self.credit += ENTRIES_A_VERSION * (new_versions + database.wasted_steps.swap(0, Relaxed) / STEPS_A_VERSION);
         self.unflushed += 1;
+        let is_overdue = self.unflushed >= ROUNDS_UNFLUSHED_MAX;
         if self.flushes_owed > 0 {
-            self.flushes_owed -= 1;
+            // Also for a flush that a full buffer starts.
             database.widen_next_file()?;
-        } else if !has_retention || self.unflushed < ROUNDS_UNFLUSHED_MAX {
+            let price = entries_beneath_flushes(database)? / LEVEL_ZERO_FILES as u64;
+            if self.credit < price && !is_overdue {
+                return Ok(());
+            }
+            self.credit =
+                self.credit.saturating_sub(price).min(FLUSHES_OWED * price.max(ENTRIES_A_VERSION * VERSIONS_MIN));
+            self.flushes_owed -= 1;
+        } else if !has_retention || !is_overdue {
             return Ok(());
         }
         self.unflushed = 0;
         database.flush().map(drop)
     }
+}
+
+/// Those of the first level after the flushed files that has any.
+fn entries_beneath_flushes(database: &Database) -> Result<u64, DiskError> {
+    let mut files = database.rocks.live_files().map_err(from_rocks)?;
+    files.retain(|file| file.column_family_name == ROWS && file.level > 0);
+    let level = files.iter().map(|file| file.level).min();
+    Ok(files.iter().filter(|file| Some(file.level) == level).map(|file| file.num_entries).sum())
 }
 
 fn run(database: &Database, stopped: &Receiver<()>) {
@@ -139,6 +168,27 @@ mod tests {
             assert!(count_versions(&database) <= 5 * VERSIONS_MIN as usize);
         }
         assert_eq!(count_versions(&database), 1);
+    }
+
+    #[test]
+    fn a_store_is_rewritten_only_once_new_versions_or_scans_have_paid_for_that() {
+        let path = tempfile::tempdir().unwrap();
+        let database = Database::open(path.path(), &Budget::new(MEMORY_BYTES_DEFAULT), Mode::Create).unwrap();
+        let version = Version { position: Position::end_of(Tick(1)), number: 1, value: Some("row".into()) };
+        let cold = 25 * VERSIONS_MIN;
+        let versions = (0..cold).map(|it| (format!("cold row {it:06}").into(), version.clone())).collect();
+        database.write(&Batch { versions, ..Default::default() }).unwrap();
+        database.write_back_all().unwrap();
+        database.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
+        let mut rounds = Rounds { version_count: cold, credited_count: cold, ..Rounds::default() };
+        write_hot_row(&database, 0..VERSIONS_MIN);
+        let mut count_after_rounds = || {
+            (0..FLUSHES_OWED).for_each(|_| rounds.run_one(&database).unwrap());
+            count_versions(&database) as u64
+        };
+        assert_eq!(count_after_rounds(), cold + VERSIONS_MIN);
+        database.wasted_steps.store(STEPS_A_VERSION * cold, Relaxed);
+        assert_eq!(count_after_rounds(), cold + 1);
     }
 
     #[test]
