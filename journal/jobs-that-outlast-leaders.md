@@ -34,5 +34,7 @@ A reseed that finds few rows closes a chunk every 100 ms, or it would leave no b
 Changes of the *holder's* leader lost no progress, but each cost a second's wait for the repeat, and in one test the writes then outran the reseed. The window now goes out again at once.
 [A dropped chunk](bugs/reseed_waits_after_each_backlog.md) cost the same.
 
+The simulator's checks cannot follow a whole site back to an older disk, so those cases have scripts on real nodes. One showed that an attempt which resumes the right chunk can still have too early a term.
+
 Bookmarks are sent from format 13, since an older member would take a resumed chunk for a new beginning. At first a holder also refused them below that format.
 A seed with a small stream found the deadlock: a new site takes its format only with its first rows, and those may come by a reseed.

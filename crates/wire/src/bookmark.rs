@@ -7,7 +7,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, LayoutId, OwnerId, Position, adapter};
 
-use crate::stream::{FormerFeed, StreamNumber, Tenure};
+use crate::places::{FormerFeed, Tenure};
+use crate::witness::StreamNumber;
 
 /// What is left to send to a holder that has one chunk and all before it. It may repeat some versions, but no item of the stream.
 #[derive(Clone, Debug, Encode, Decode)]

@@ -14,6 +14,7 @@ pub mod event;
 pub mod forwarding;
 pub mod message;
 pub mod piece;
+mod places;
 pub mod promises;
 pub mod records;
 pub mod schema;

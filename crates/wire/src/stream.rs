@@ -16,6 +16,7 @@ use tidemark_consensus::Term;
 
 use crate::bookmark::Bookmark;
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
+pub use crate::places::{FeedEnd, FormerFeed, Tenure};
 use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, PreparedRows, Promises, Sites};
 use crate::records::Records;
 pub use crate::witness::StreamNumber;
@@ -44,12 +45,6 @@ impl StreamId {
         Self((wall.0 / 1000) << 20 | random >> 44)
     }
 }
-
-/// Names one leader's time in office. It is random: a site that has gone back to old disks uses its terms and its
-/// stream's numbers again, but not these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(transparent)]
-pub struct Tenure(pub u64);
 
 /// A secret for stamps. A site's own never leaves it, and its old disks have it too.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -363,17 +358,6 @@ pub struct ReseedEnd {
     /// Likewise: where the changes end that former writers made to its rows.
     #[n(10)]
     pub former_feeds: Option<Vec<FormerFeed>>,
-}
-
-pub type FormerFeed = ((Fragment, SiteId, Sequence), FeedEnd);
-
-/// How many changes one sequence of one writer has made to a fragment up to some point, and where the last of them is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-pub struct FeedEnd {
-    #[n(0)]
-    pub count: u64,
-    #[n(1)]
-    pub position: Position,
 }
 
 /// A row as one transaction left it.

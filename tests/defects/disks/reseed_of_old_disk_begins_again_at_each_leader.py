@@ -33,7 +33,7 @@ with cluster(CLUSTER) as (folder, sites):
     becomes(is_copied, 60) or not_staged("B has not caught up")
     time.sleep(8)
     must(folder, "fault", "kill", "B"), shutil.rmtree(disk), shutil.move(f"{folder}/old", disk)
-    must(folder, "fault", "start", "B"), patiently(sites["B"], "SELECT 1", 60), must(folder, "fault", "thin", "B", "1500")
+    must(folder, "fault", "start", "B"), patiently(sites["B"], "SELECT 1", 60), must(folder, "fault", "thin", "B", "2200")
     count = leaders_outlasted(folder, sites, "A", 7, is_copied, delete_rows)
     if count in (0, 1):
         not_staged("there was no long reseed")

@@ -50,14 +50,14 @@ impl Attempts {
     /// Whether the holder will never take the chunks of the attempt that has this `window`, and whose next is `next`.
     pub fn has_failed<Chunk>(&mut self, host: &Host, window: &Window<Chunk>, next: ReseedProgress) -> bool {
         let first = ReseedProgress { chunk: 0, ..next };
-        if window.follows().map_or(self.stored < Some(first), |chunk| self.stored == Some(chunk)) {
+        if self.stored < Some(next) && window.follows().is_none_or(|chunk| self.stored == Some(chunk)) {
             self.astray_since = None;
             return false;
         }
-        // A leader that has been replaced hears of later terms too, and a holder's new leader may tell of an earlier chunk. But not for long.
+        // A leader that has been replaced hears of later attempts too, and a holder's new leader may tell of an earlier chunk. But not for long.
         let since = *self.astray_since.get_or_insert(host.now);
         let is_sure = host.majority_at.since(since) >= host.replica.context.tuning.timeouts.wait_max;
-        match self.stored.filter(|stored| stored.term > self.term) {
+        match self.stored.filter(|&stored| stored >= next) {
             Some(later) if is_sure => self.term = Term(later.term.0.saturating_add(1)),
             Some(_) => return false,
             // More of the last attempt was on its way.
