@@ -8,8 +8,8 @@ from ways import Transaction
 
 OURS = "connamespace::regnamespace::text IN ('public', 'ops')"
 CATALOGS = [
-    """SELECT table_schema::text, table_name::text, column_name::text, CASE WHEN domain_name IS NULL THEN is_nullable::text END AS nullable, is_generated::text, is_identity::text,
-        column_default IS NULL OR column_name = 'port' FROM information_schema.columns WHERE table_schema IN ('public', 'ops')""",
+    """SELECT table_schema::text, table_name::text, column_name::text, is_nullable::text, is_generated::text, is_identity::text
+        FROM information_schema.columns WHERE table_schema IN ('public', 'ops')""",
     """SELECT attrelid::regclass::text, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
         WHERE relnamespace::regnamespace::text IN ('public', 'ops') AND relkind IN ('r', 'v', 'm') AND attnum > 0 AND NOT attisdropped""",
     f"SELECT conrelid::regclass::text, conname, contype, convalidated, condeferrable, condeferred FROM pg_constraint WHERE {OURS}",

@@ -145,7 +145,8 @@ def read(client):
         return Function(it["name"], it["signature"], [type_of(oid) for oid in it["arguments"]], type_of(it["result"]))
 
     return Catalog(
-        [type_of(oid) for oid in own],
+        # A constraint on this one would judge drawn values.
+        [type_of(oid) for oid in own if own[oid]["name"] != "serial_number"],
         [relation_of(it) for it in found["relations"]],
         [function_of(it) for it in found["functions"]],
         found["publications"],

@@ -15,6 +15,7 @@ from ways import Transaction
 AVOIDED = {
     "temporary_table_in_block_needs_administrator": r" as clerk.*DO \$\$.*CREATE TEMP",
     "forwarded_block_with_explain_never_commits": rf"{ways.FORWARDED}.*\nEXPLAIN",
+    "repeat_gets_no_answer": r"repeated at.*nextval.*FROM STDIN",
 }
 
 
@@ -23,7 +24,8 @@ def step(*words):
 
 
 class Author:
-    def __init__(self, twins, seed):
+    def __init__(self, twins, seed, without=None):
+        self.without = without
         self.twins, self.dice, self.count = twins, random.Random(seed), 0
         self.generator = Generator(self.dice, twins.layout, twins.catalog)
 
@@ -35,13 +37,13 @@ class Author:
         for rule in rules:
             for _ in range(6):
                 statements, features = self.generator.draw(rule, owner)
-                if not statements:
+                if not statements or self.without and re.search(self.without, ";".join(statements)):
                     continue
                 code = reference.string(["SAVEPOINT draft", *map(for_postgres, statements)])[-1].code
                 if code:
                     reference.must("ROLLBACK TO draft")
                 is_lenient = code == "0A000" and "statements_succeed_that_postgresql_refuses" in OPEN
-                if not code or code != "42601" and not is_lenient and self.dice.random() < 0.12:
+                if not code or code not in ("42601", "XX000", "XX001") and not is_lenient and self.dice.random() < 0.12:
                     transaction.statements += statements
                     transaction.features += features * (not code)
                     break
@@ -58,7 +60,8 @@ class Author:
         return not code
 
     def settings(self, count):
-        return [self.generator.draw("setting", "A")[0][0] for _ in range(count)]
+        self.generator.catalog = self.twins.catalog
+        return [setting for _ in range(count) for setting in self.generator.draw("setting", "A")[0]]
 
     def send_anyhow(self, transaction, ports):
         self.count += 1
@@ -104,13 +107,15 @@ class Author:
             yield self.work(self.twins.layout.sites)
 
     def of_migrations(self, length):
-        yield from self.furnish(12)
+        yield from self.furnish(10)
+        for rule in ["pure_function"] * 3 + ["create_index"] * 6:
+            yield self.draft([rule], "A", "migration")
         for number in range(length):
             yield self.migration()
             if len(self.twins.layout.sites) == 1 and self.dice.random() < 0.1:
                 yield self.draft(["temporary"], "A", "migration")
             for _ in range(2):
-                yield self.work("", self.dice.choice(["write", "write", "statement"]))
+                yield self.work("", self.dice.choice(["write", "write", "write", "query", "statement"]))
             if number % 5 == 4:
                 yield from audits.audits(self.twins)
 

@@ -80,6 +80,7 @@ OF_WAYS = [
         ".*",
         "read_only = on|READ ONLY",
     ),
+    Excuse('forwarding.md', 'Its request id is kept there too, so with an id it may get `40003` though it has only read.', '40003 this request has run at site .*', '.*', '^-- (?:[\\w ]*block at C|[\\w ]* at C.*PREPARE)'),
 ]
 
 # Both servers have failed, and differently.
@@ -111,7 +112,7 @@ OF_OUTCOMES = [
         "and your `IMMUTABLE` functions. Any other gets `42P17`.",
         "42P17 .*",
         "",
-        "\\b(CASE|AND|OR|coalesce|NULL)\\b",
+        "\\b(CASE|AND|OR|coalesce|nullif|NULL)\\b",
     ),
     Excuse(
         "reports.md", "cannot be written in a READ ONLY transaction or from report copies.", "25006 .*", ".*", "scratch_|staged_"

@@ -239,6 +239,9 @@ class Holes:
     def fill_field(self):
         return self.one_of(self.scope.type.fields).name
 
+    def bind_fields(self):
+        self.one_of(self.scope.type.fields)
+
     def fill_fields(self):
         fields = self.scope.type.fields
         return ", ".join(quoted(self.text_of(it.type)) if self.chance(0.5) else self.expression(it.type) for it in fields)

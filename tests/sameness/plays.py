@@ -64,7 +64,7 @@ class Play:
         """Whether its cluster has a continuous backup."""
         return self.test == "exits" and self.seed % 3 != 0
 
-    def run(self, program, server, counts):
+    def run(self, program, server, counts, without=None):
         """The failure, if any. The script then ends with the last transaction that was sent."""
         test, given, self.script = TESTS[self.test], self.script, []
         layout = servers.LAYOUTS[test.layouts[self.seed % len(test.layouts)]]
@@ -75,7 +75,7 @@ class Play:
             Exits(pair, server) as exits,
         ):
             try:
-                for transaction in given or test.draw(Author(pair, self.seed), self):
+                for transaction in given or test.draw(Author(pair, self.seed, without), self):
                     if transaction.statements:
                         self.script.append(transaction)
                         exits.play(transaction)

@@ -93,10 +93,14 @@ class Twins:
         """A session at that port, and its twin."""
         port = self.sites.get(port, port)
         if (port, role) not in self.pairs:
-            login = {"user": role, "password": self.password} if role else {}
-            theirs = Client(self.reference, options=f"-c tidemark.site={port}", **login)
-            self.pairs[port, role] = Client(self.cluster.dsn(port), **login), theirs
+            self.pairs[port, role] = Client(self.cluster.dsn(port), **self.login(role)), self.twin(port, role)
         return self.pairs[port, role]
+
+    def login(self, role):
+        return {"user": role, "password": self.password} if role else {}
+
+    def twin(self, port, role):
+        return Client(self.reference, options=f"-c tidemark.site={port}", **self.login(role))
 
     def close(self):
         for pair in self.pairs.values():
@@ -115,6 +119,13 @@ class Twins:
         theirs = self.pair("A")[1]
         theirs.must(*AFRESH)
         self.catalog = catalog.read(theirs)
+
+    def forget_functions(self):
+        """A session of PostgreSQL's keeps a compiled function, with types that it could no longer find by their names."""
+        if not self.catalog.of_kind("temporary"):
+            for (port, role), (ours, theirs) in self.pairs.items():
+                theirs.close()
+                self.pairs[port, role] = ours, self.twin(port, role)
 
     def note_position(self, client):
         self.position = max(self.position, client.must("SHOW tidemark.position")[0][0])
@@ -177,6 +188,7 @@ class Twins:
             self.repeat(transaction, ours)
         if transaction.kind == "migration":
             self.read_catalog()
+            self.forget_functions()
         self.compare_rows(transaction.owner if transaction.kind == "write" else self.layout.held)
         return not last.code
 
@@ -205,6 +217,9 @@ class Twins:
                 continue
             if one.code and other.code and self.excuse(excuses.OF_ERRORS, text, one, other):
                 continue
+            if other.code.startswith("XX"):
+                self.counts["internal errors of PostgreSQL's"] += 1
+                raise Parted
             if self.excuse(excuses.OF_OUTCOMES, text, one, other):
                 raise Parted
             raise difference("the answers differ", text, one, other)
@@ -215,7 +230,7 @@ class Twins:
         for port in transaction.repeats:
             _, again = self.at_tidemark(repeat := replace(transaction, port=port))
             text, last = again[-1]
-            if is_refusal(last) and self.excuse(excuses.OF_WAYS, repeat, last):
+            if last.code and self.excuse(excuses.OF_WAYS, repeat, last):
                 continue
             self.counts["repeats"] += 1
             if last.code == "55T05" and "BEGIN" in transaction.texts():

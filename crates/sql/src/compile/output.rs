@@ -61,7 +61,7 @@ impl Compiler<'_> {
                     }));
                 }
                 tree::Item::One { expr, alias } => {
-                    let name = alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| "?column?".to_owned());
+                    let name = alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| UNNAMED.to_owned());
                     outputs.push(Output { name, item: self.as_item(expr) });
                 }
             }
@@ -164,6 +164,8 @@ impl Compiler<'_> {
     }
 }
 
+const UNNAMED: &str = "?column?";
+
 /// The name that PostgreSQL gives a column that has no alias.
 pub fn default_name(written: &Written) -> Option<String> {
     firm_name(written).or_else(|| fallback_name(written))
@@ -195,7 +197,9 @@ fn firm_name(written: &Written) -> Option<String> {
         Written::Row(_) => Some("row".to_owned()),
         Written::Star(name) => Some(Name::of_table(name).name),
         Written::Scalar(select) => match select.items.first()? {
-            tree::Item::One { expr, alias } => alias.clone().or_else(|| default_name(expr)),
+            tree::Item::One { expr, alias } => {
+                Some(alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| UNNAMED.to_owned()))
+            }
             tree::Item::All(_) | tree::Item::Fields(_) | tree::Item::FieldsOf(_) => None,
         },
         _ => None,

@@ -273,14 +273,15 @@ impl<'run> Machine<'run> {
             }
             Ok(())
         })?;
+        // A handler of the errors below sees these too.
+        self.set(rows.found, count > 0);
+        self.set(rows.row_count, count.cast_signed());
         if count == 0 && allowed == RowsAllowed::ExactlyOne {
             return Err(fail(sqlstate::NO_DATA_FOUND, "query returned no rows").into());
         }
         if count > 1 && allowed != RowsAllowed::Any {
             return Err(fail(sqlstate::TOO_MANY_ROWS, "query returned more than one row").into());
         }
-        self.set(rows.found, count > 0);
-        self.set(rows.row_count, count.cast_signed());
         self.assign_row(rows, &mut first)
     }
 

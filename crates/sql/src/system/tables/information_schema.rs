@@ -144,7 +144,10 @@ fn columns(objects: &Objects, rows: &mut Rows) {
     let owned: std::collections::HashMap<_, _> = owned.collect();
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
         let text = column.default.as_ref().map(|(_, text)| text.as_str());
-        row!(rows, column_name: &column.name, ordinal_position: column.number, is_nullable: yes(!column.not_null),
+        let domain = column.modifier.domain(column.of).filter(|(_, is_array)| !is_array);
+        let domain = domain.and_then(|(it, _)| objects.defined_type(it.oid)?.stored.domain());
+        let not_null = column.not_null || domain.is_some_and(|it| it.not_null);
+        row!(rows, column_name: &column.name, ordinal_position: column.number, is_nullable: yes(!not_null),
             column_default: text.filter(|_| !column.is_generated), data_type: data_type(column.of),
             generation_expression: text.filter(|_| column.is_generated),
             is_generated: if column.is_generated { "ALWAYS" } else { "NEVER" },
