@@ -132,6 +132,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Judging a real cluster from outside](verify.md)
 - [Checking the late lane](checking-the-late-lane.md)
 - [Replaying random SQL on PostgreSQL](replay.md)
+- [Tests of sameness: ways of sending, migrations and ways out](sameness.md)
 - [Trying to get round the scope and the wait for holders](checking-scope-and-freshness.md)
 - [An independent review](independent-review.md), and [checking the promises again](checking-the-promises-again.md)
 - [Trying to get round the fixes, and checking the detours](checking-the-fixes-and-detours.md)

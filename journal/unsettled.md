@@ -28,3 +28,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - Among 100 ports, compacting took 6 cores minutes after the load, [perhaps for that load](compacting-in-waves.md). Nodes then [logged that too few can vote](full-size-again.md#what-stands-in-the-way), and advised starting the others, which had never stopped.
 - `verify` on 20 ports fails "what a fault does not touch goes on" when [90 links are cut](cycles.md#checks), as `5578debd` does.
 - `mixed` at peak had 14 of `55T02` in one run, with no older build beside it.
+- A pipeline that is forwarded and also makes a temporary table got `42P01` in place of a refusal, with no effect. [The test of ways](sameness.md) saw it once. It repeats from that script, but not from a short one.

@@ -25,7 +25,7 @@ def step(*words):
 
 class Author:
     def __init__(self, twins, seed, without=None):
-        self.without = without
+        self.seed, self.turns, self.without = seed, 0, without
         self.twins, self.dice, self.count = twins, random.Random(seed), 0
         self.generator = Generator(self.dice, twins.layout, twins.catalog)
 
@@ -34,6 +34,7 @@ class Author:
         reference, transaction = self.twins.pair("A")[1], Transaction([], owner, owner, kind=kind, settings=list(settings))
         self.generator.catalog = self.twins.catalog
         reference.must(*AFRESH, "BEGIN")
+        self.turn()
         for rule in rules:
             for _ in range(6):
                 statements, features = self.generator.draw(rule, owner)
@@ -43,7 +44,7 @@ class Author:
                 if code:
                     reference.must("ROLLBACK TO draft")
                 is_lenient = code == "0A000" and "statements_succeed_that_postgresql_refuses" in OPEN
-                if not code or code not in ("42601", "XX000", "XX001") and not is_lenient and self.dice.random() < 0.12:
+                if not code or code not in ("42601", "55P04", "XX000", "XX001") and not is_lenient and self.dice.random() < 0.12:
                     transaction.statements += statements
                     transaction.features += features * (not code)
                     break
@@ -51,7 +52,13 @@ class Author:
             if kind == "migration" and len(rules) > 1:
                 self.generator.catalog = catalog.read(reference)
         reference.must("ROLLBACK")
+        self.turn()
         return transaction
+
+    def turn(self):
+        """Each draft has chances of its own, so a defect that is closed changes few of an episode's transactions."""
+        self.turns += 1
+        self.dice.seed(f"{self.seed} {self.turns}")
 
     def succeeds(self, statements):
         reference = self.twins.pair("A")[1]

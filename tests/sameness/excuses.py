@@ -3,6 +3,7 @@
 import re
 from dataclasses import dataclass
 
+from generator import OPEN
 from ways import FORWARDED
 
 # PostgreSQL never gives these here. Each says that the transaction had no effect.
@@ -27,6 +28,8 @@ class Excuse:
         return is_alike and re.search(self.text, f"{transaction}\n{said(ours)}", re.S)
 
 
+# PostgreSQL does not mind these where constants rule them out.
+NOT_IMMUTABLE = r"json|concat|format|to_char|to_date|timestamptz|\)::text|enum_|array_to_string|convert_to"
 MISSING = "42(P01|703|704|883) .*"
 DATA_ERROR = r"(22|23|P0|27)\w+ .*"
 
@@ -80,7 +83,13 @@ OF_WAYS = [
         ".*",
         "read_only = on|READ ONLY",
     ),
-    Excuse('forwarding.md', 'Its request id is kept there too, so with an id it may get `40003` though it has only read.', '40003 this request has run at site .*', '.*', '^-- (?:[\\w ]*block at C|[\\w ]* at C.*PREPARE)'),
+    Excuse(
+        "forwarding.md",
+        "Its request id is kept there too, so with an id it may get `40003` though it has only read.",
+        "40003 this request has run at site .*",
+        ".*",
+        "^-- (?:[\\w ]*block at C|[\\w ]* at C.*PREPARE)",
+    ),
 ]
 
 # Both servers have failed, and differently.
@@ -98,21 +107,26 @@ OF_ERRORS = [
     ),
 ]
 
-# One has gone on where the other has failed. Their rows differ from then on, so the episode ends.
+# Tidemark has gone on where PostgreSQL has failed. Their rows differ from then on, so the episode ends.
 OF_OUTCOMES = [
     Excuse(
         "indexes.md",
         "An UPDATE that calls no function of yours is checked when all its rows have changed",
         "",
         "23505 .*",
-        r"^(UPDATE|MERGE|WITH) ",
+        r"\n(UPDATE|MERGE|WITH) ",
     ),
+    Excuse("types.md", "A new label may be used at once, even in the transaction that adds it.", ".*", "55P04 .*"),
+]
+
+# Errors where PostgreSQL may go on. They count as refusals.
+OF_STOPS = [
     Excuse(
         "indexes.md",
         "and your `IMMUTABLE` functions. Any other gets `42P17`.",
         "42P17 .*",
-        "",
-        "\\b(CASE|AND|OR|coalesce|nullif|NULL)\\b",
+        ".*",
+        NOT_IMMUTABLE,
     ),
     Excuse(
         "reports.md", "cannot be written in a READ ONLY transaction or from report copies.", "25006 .*", ".*", "scratch_|staged_"
@@ -132,7 +146,21 @@ OF_COMMANDS = [
 
 ARRAY_OF_DOMAIN = Excuse("types.md", "Drivers are told its base type, also for an array of it.", "", "")
 
-ALL = [ARRAY_OF_DOMAIN] + OF_STATEMENTS + OF_WAYS + OF_ERRORS + OF_OUTCOMES + OF_COMMANDS
+ALL = [ARRAY_OF_DOMAIN] + OF_STATEMENTS + OF_WAYS + OF_ERRORS + OF_OUTCOMES + OF_STOPS + OF_COMMANDS
+
+
+# These are no excuses. They let an episode go past that defect, for as long as it is open.
+if "corners_get_other_errors" in OPEN:
+    OF_STOPS = OF_STOPS + [
+        Excuse("known-issues.md", "corners_get_other_errors", *patterns)
+        for patterns in [
+            ("25006 cannot execute a write .*", ".*", "read_only = on|READ ONLY"),
+            ("40001 .*", ".*", f"{FORWARDED}.*tidemark.counters = (?!.sailings.free)"),
+            ('42P01 relation "(numbers|staged)_.*', ".*", "scratch_|staged_"),
+            ("23514 value for domain .*", ".*", r"\nCREATE [^;]* AS SELECT"),
+            ("42883 .*|42804 argument of .*", ".*", "\nALTER TABLE .* TYPE "),
+        ]
+    ]
 
 
 def find(excuses, *case):

@@ -96,14 +96,16 @@ def tour(author):
     def drafts():
         dice, generator = author.dice, author.generator
         for _ in range(DRAFTS_MAX):
+            author.turn()
             generator.catalog, rule = twins.catalog, dice.choice(RULES)
             statements, features = generator.draw(rule, "A")
             kind = "write" if rule in ("statement", "query", "session_statement", "do") else "migration"
             transaction = Transaction(statements, settings=author.settings(kind == "write"), kind=kind, features=features)
-            if rule == "statement":
-                transaction.statements[:0] = ["SAVEPOINT aside", "ROLLBACK TO aside", "RELEASE aside"]
+            # Other features may need what is dropped.
+            if statements and statements[0].startswith("DROP"):
+                transaction.statements = ["SAVEPOINT aside", *statements, "ROLLBACK TO aside", "RELEASE aside"]
             # What is missing may need an object that has not been made, or has been dropped.
-            if statements and (news(transaction) or statements[0].startswith("CREATE") and dice.random() < 0.1):
+            if statements and (news(transaction) or re.match("CREATE (?!.*INDEX)", statements[0]) and dice.random() < 0.1):
                 if author.succeeds(transaction.statements):
                     yield author.send_anyhow(transaction, "A")
 

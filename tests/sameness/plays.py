@@ -1,6 +1,8 @@
 """An episode on a new cluster: drawn from a seed, or sent again from its script. And the shrinking of one that fails."""
 
+import itertools
 import json
+import re
 from collections import Counter
 from dataclasses import asdict, dataclass, field, replace
 
@@ -15,7 +17,7 @@ from ways import Transaction
 
 @dataclass
 class Test:
-    # CI's.
+    # CI takes these in order, until it has reached the floors.
     seeds: str
     # Seeds take these in turn.
     layouts: list
@@ -38,16 +40,16 @@ WAYS_OUT = [
     "an heir, saved",
 ]
 TESTS = {
-    "ways": Test("1-4", ["partners"], lambda author, _: author.of_ways(150), {AGREED: 2000, FORWARDED: 200, "repeats": 200}),
+    "ways": Test("1-8", ["partners"], lambda author, _: author.of_ways(150), {AGREED: 2000, FORWARDED: 200, "repeats": 200}),
     "migrations": Test(
-        "1-4", ["alone", "partners"], lambda author, _: author.of_migrations(50), {AGREED: 1400, "queries of audits": 4000}
+        "1-10", ["alone", "partners"], lambda author, _: author.of_migrations(50), {AGREED: 1400, "queries of audits": 4000}
     ),
-    "features": Test("1", ["alone"], lambda author, _: features.tour(author), {}),
+    "features": Test("1", ["alone"], lambda author, _: features.tour(author), {"features": 1}),
     "exits": Test(
-        "1-3",
+        "1-5",
         ["scattered", "partners"],
         lambda author, play: author.of_exits(10, play.is_saved, play.has_faults),
-        {AGREED: 700} | {f"ways out: {way}": 1 for way in WAYS_OUT},
+        {AGREED: 850} | {f"ways out: {way}": 1 for way in WAYS_OUT},
     ),
 }
 
@@ -76,7 +78,7 @@ class Play:
         ):
             try:
                 for transaction in given or test.draw(Author(pair, self.seed, without), self):
-                    if transaction.statements:
+                    if transaction.statements and not (without and re.search(without, transaction.statements[0])):
                         self.script.append(transaction)
                         exits.play(transaction)
             except Parted:
@@ -134,11 +136,11 @@ def shrink(play, failure, program, server, path):
             statements = play.script[min(place, len(play.script) - 1)].statements
             if len(statements) > 1:
                 change(statements=statements[:left_out] + statements[left_out + 1 :])
-    # The steps of the last statement, if it is a block of PL/pgSQL.
-    for size in (8, 4, 3, 2, 1, 1):
-        for start in reversed(range(play.script[-1].statements[-1].count("; "))):
-            *others, steps = play.script[-1].statements
-            if len(steps := steps.split("; ")) > start + size + 1:
-                shorter = "; ".join(steps[: start + 1] + steps[start + 1 + size :])
-                still_fails([*play.script[:-1], replace(play.script[-1], statements=[*others, shorter])])
+    # The steps of the last transaction's blocks of PL/pgSQL.
+    for size, place in itertools.product((8, 4, 3, 2, 1, 1), range(len(play.script[-1].statements))):
+        for start in reversed(range("".join(play.script[-1].statements[place : place + 1]).count("; "))):
+            statements = list(play.script[-1].statements)
+            if len(steps := "".join(statements[place : place + 1]).split("; ")) > start + size + 1:
+                statements[place] = "; ".join(steps[: start + 1] + steps[start + 1 + size :])
+                still_fails([*play.script[:-1], replace(play.script[-1], statements=statements)])
     return play, failure

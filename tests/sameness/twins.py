@@ -33,7 +33,9 @@ def for_postgres(text):
     return re.sub(r"SET \(tidemark\.\w+ = [^)]*\)", "RESET (fillfactor)", text)
 
 
-def is_refusal(answer):
+def is_refusal(transaction, text, answer):
+    if answer.code and excuses.find(excuses.OF_STOPS, replace(transaction, statements=[text]), answer):
+        return True
     return answer.code in excuses.REFUSALS | excuses.PASSING or answer.code == "42501" and answer.message != "no"
 
 
@@ -165,7 +167,7 @@ class Twins:
         """Whether it has committed. Raises `Failure` at a difference."""
         client, ours = self.at_tidemark(transaction)
         text, last = ours[-1]
-        if is_refusal(last):
+        if is_refusal(transaction, text, last):
             return self.judge_refusal(transaction, text, last)
         theirs = self.at_postgres(transaction)
         self.compare(transaction, ours, theirs)
@@ -195,6 +197,9 @@ class Twins:
     def judge_refusal(self, transaction, text, refusal):
         self.counts["transactions that were refused"] += 1
         self.counts[f"refused: {refusal.code} {re.sub(r'[0-9]+', 'N', refusal.message)[:70]}"] += 1
+        if self.excuse(excuses.OF_STOPS, replace(transaction, statements=[text]), refusal):
+            self.compare_rows(self.layout.held)
+            return False
         if (plain := transaction.plain()) != replace(transaction, repeats=""):
             refusals = self.counts["transactions that were refused"]
             has_committed = self.play(plain)
@@ -220,7 +225,7 @@ class Twins:
             if other.code.startswith("XX"):
                 self.counts["internal errors of PostgreSQL's"] += 1
                 raise Parted
-            if self.excuse(excuses.OF_OUTCOMES, text, one, other):
+            if self.excuse(excuses.OF_OUTCOMES, replace(transaction, statements=[text]), one, other):
                 raise Parted
             raise difference("the answers differ", text, one, other)
         if len(ours) != len(theirs):

@@ -64,7 +64,7 @@ def choose(dice, transaction, ports, name):
         transaction.repeats = "".join(dice.sample(ports, dice.randint(1, min(2, len(ports)))))
 
 
-def send(client, transaction, is_refusal=lambda answer: False):
+def send(client, transaction, is_refusal=lambda *_: False):
     """Each statement that was answered, with its answer. A block gives up at a refusal."""
     texts = transaction.texts()
     if transaction.form in BLOCKS:
@@ -86,7 +86,7 @@ def send_block(client, transaction, is_refusal):
             client.must("SAVEPOINT guard")
         answers = client.extended(text) if transaction.form == "extended block" else client.string([text])
         answered.append((text, answer := answers[-1] if answers else Answer()))
-        if answer.code and (is_refusal(answer) or not is_guarded):
+        if answer.code and (is_refusal(transaction, text, answer) or not is_guarded):
             break
         if answer.code:
             client.must("ROLLBACK TO guard")

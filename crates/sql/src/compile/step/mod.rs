@@ -305,7 +305,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let columns = columns.unwrap_or_default();
         let (places, shape) = places(self.compiler, &columns)?;
         let unused = self.compiler.allocate(1);
-        (rows.targets, rows.shape) = (self.targets(&places, &columns)?, shape);
+        (rows.targets, rows.shape) = (self.row_targets(&places, &columns, shape.is_some())?, shape);
         (rows.found, rows.row_count) = (unused, unused);
         Ok(Step::Run(Box::new(rows), RowsAllowed::Any))
     }
@@ -365,6 +365,13 @@ impl<'body, 'run> Body<'body, 'run> {
         places.iter().enumerate().map(assign).collect()
     }
 
+    /// A `record` takes a row as it comes, so no domain judges the NULLs of an outer join or of no row.
+    fn row_targets(&mut self, places: &[Place], columns: &[Column], is_record: bool) -> Result<Vec<Target>> {
+        let mut targets = self.targets(places, columns)?;
+        targets.iter_mut().filter(|_| is_record).for_each(|target| target.check = None);
+        Ok(targets)
+    }
+
     /// A statement whose rows go to the variables `names`, and its columns.
     fn rows(&mut self, statement: &Data, names: &[Name]) -> Result<(Rows, Option<Vec<Column>>)> {
         self.compiler.named_records.clear();
@@ -382,7 +389,7 @@ impl<'body, 'run> Body<'body, 'run> {
             let columns =
                 columns.as_ref().ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
             let (places, shape) = self.compiler.row_places(names, columns)?;
-            (rows.targets, rows.shape) = (self.targets(&places, columns)?, shape);
+            (rows.targets, rows.shape) = (self.row_targets(&places, columns, shape.is_some())?, shape);
         }
         Ok((rows, columns))
     }
