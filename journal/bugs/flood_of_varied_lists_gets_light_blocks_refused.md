@@ -13,4 +13,4 @@ We tried never to blame a kind whose transactions are far cheaper than the usual
 
 **Cost.** Statements that differ only in the order of their words share a line. Each write hashes its first statement by words, and no longer by bytes; that was not timed by itself.
 
-**Test.** The script, and `statements_are_alike_whatever_their_values_and_the_lengths_of_their_lists`.
+**Test.** The script, and `statements_are_alike_whatever_their_values_and_the_lengths_of_their_lists`. `flood_of_many_kinds_gets_light_blocks_refused.py` is expected to fail.
