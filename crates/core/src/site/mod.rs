@@ -262,7 +262,12 @@ impl SiteState {
             batch.retention = Some(self.history.retention.clone());
         }
 
-        let is_gained = |owner| !old.writers(owner).contains(&site) || old.new_copies(site).any(|it| it.1 == owner);
+        // Rows that it writes are sent again only by their other writers, and only for as long as those stay.
+        let has_other_writers = |owner| {
+            let (before, after) = (old.writers(owner), next.writers(owner));
+            before.len() != after.len() || before.iter().any(|it| !after.contains(it))
+        };
+        let is_gained = |owner| has_other_writers(owner) || old.new_copies(site).any(|it| it.1 == owner);
         if next.owners().any(|owner| next.writers(owner).contains(&site) && is_gained(owner)) {
             self.outbox.note_inheritance();
         }
