@@ -89,6 +89,7 @@ impl Front {
                 memory,
                 forecast: Default::default(),
                 hearing: Default::default(),
+                waiters: Default::default(),
                 stocks: Default::default(),
                 statements: Default::default(),
             }),

@@ -7,6 +7,7 @@ use tidemark_core::{Outcome, Request};
 use tidemark_executor::{Call, Input, Program, Statement};
 use tidemark_sql::claims::{Taken, Upkeep};
 
+use crate::locks::RENEWAL_PATIENCE;
 use crate::runner::Runner;
 use crate::transaction::Conclusion;
 use crate::{Host, request_for};
@@ -40,7 +41,8 @@ impl<H: Host> Runner<H> {
         for taken in conclusion.answers().iter().filter_map(|answer| answer.taken.as_ref()) {
             if self.claims.is_none() {
                 let site = conclusion.ran_at();
-                let _renewal = self.host.repeat(self.upkeep(site, Upkeep::Renew(claimant)), RENEW_INTERVAL);
+                let renewal = Request { timeout: Some(RENEWAL_PATIENCE), ..self.upkeep(site, Upkeep::Renew(claimant)) };
+                let _renewal = self.host.repeat(renewal, RENEW_INTERVAL);
                 let (held, given_up) = Default::default();
                 self.claims = Some(Box::new(Claims { claimant, site, held, given_up, _renewal }));
             }

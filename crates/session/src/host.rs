@@ -181,6 +181,7 @@ pub struct Shared {
     pub forecast: Forecast,
     pub forwarded: crate::Forwarded,
     pub hearing: Arc<crate::Hearing>,
+    pub waiters: crate::Waiters,
     pub stocks: Stocks,
     pub statements: KnownStatements,
 }

@@ -68,6 +68,7 @@ pub use hearing::Hearing;
 pub use host::{Cancelled, Coroutine, Host, Interruption, Location, Metric, Shared, Submission};
 pub use known::KnownStatements;
 pub use limits::Limits;
+pub use locks::Waiters;
 pub use ran::{Ran, Standing};
 pub use sequences::Stocks;
 pub use session::{Login, Session};

@@ -7,6 +7,7 @@
 //! that they are still held, so the session writes nowhere else.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Position, SiteId, Tick, encoding};
@@ -22,10 +23,26 @@ use crate::transaction::{Cause, Conclusion};
 use crate::{Cancelled, Host, errors, request_for};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(2);
+/// A renewal keeps its place in the leader's queue for this long, so that no later try for the lock passes it.
+pub const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
 /// A session that waits asks again after a tenth of the time that it has waited, within these bounds.
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
+/// The upper bound is at least this for each of the node's sessions that wait, so that together they leave the leader to others.
+const PAUSE_PER_WAITER: Duration = Duration::from_millis(2);
 const HOLDS_MAX: usize = 1024;
+
+/// Counts a node's sessions that are asking for a lock. Each has a clone meanwhile.
+#[derive(Clone, Default)]
+pub struct Waiters(Arc<()>);
+
+impl Waiters {
+    /// For one that has `waited` so long. One that `holds` other locks renews them only by asking.
+    fn pause(&self, waited: Duration, holds: bool) -> Duration {
+        let most = PAUSE_MAX.max(PAUSE_PER_WAITER * Arc::strong_count(&self.0) as u32);
+        (waited / 10).clamp(PAUSE_MIN, if holds { most.min(RENEW_INTERVAL) } else { most })
+    }
+}
 
 pub struct Locks<Repetition> {
     /// One for each time that a lock was taken.
@@ -323,6 +340,7 @@ impl<H: Host> Runner<H> {
         self.locks.holder = holder;
         self.watch.show_locks(locks, None);
         let request = holder.map(|holder| self.upkeep_of_locks(holder));
+        let request = request.map(|it| Request { timeout: Some(RENEWAL_PATIENCE), is_under_way: true, ..it });
         self.locks.renewal = request.map(|request| self.host.repeat(request, RENEW_INTERVAL));
     }
 
@@ -356,7 +374,7 @@ impl<H: Host> Runner<H> {
         self.locks.renewal = None;
         self.watch.show_locks(self.locks.held().locks, waits.then_some(lock));
         let (holder, mut now) = (*self.locks.holder.get_or_insert_with(|| self.host.random()), None);
-        let began = self.host.now();
+        let (began, waiters, holds) = (self.host.now(), self.shared.waiters.clone(), !self.locks.holds.is_empty());
         loop {
             let mut claim =
                 Claim { wanted: Some(lock), now: now.unwrap_or(Tick(0)), request, ..self.locks.claim(holder) };
@@ -392,7 +410,10 @@ impl<H: Host> Runner<H> {
                 Outcome::Refused(refusal) => return Err(self.explain_refusal(&refusal)),
                 Outcome::Unknown => {}
             }
-            let pause = (self.host.now().since(limit.began) / 10).clamp(PAUSE_MIN, PAUSE_MAX);
+            let at = self.host.now();
+            let left = [limit.left(at), lock_timeout.map(|most| most.saturating_sub(at.since(began)))];
+            let pause = waiters.pause(at.since(limit.began), holds);
+            let pause = left.into_iter().flatten().fold(pause, |pause, left| pause.min(left.max(PAUSE_MAX)));
             self.host.sleep(pause).await.map_err(|Cancelled| errors::cancelled())?;
             if limit.has_timed_out(self.host.now()) {
                 return Err(errors::timed_out());

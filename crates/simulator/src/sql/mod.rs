@@ -536,6 +536,7 @@ impl Simulation {
                 memory,
                 forecast: Default::default(),
                 hearing: Default::default(),
+                waiters: Default::default(),
                 stocks: Default::default(),
                 statements: Default::default(),
             }),
