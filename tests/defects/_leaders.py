@@ -10,7 +10,7 @@ from pathlib import Path
 from _limits import becomes, must, patiently
 from defaults import BIN, is_alive, leader, not_staged
 
-TERMS_MAX = 16
+TERMS_MAX = 30
 TABLE = "CREATE TABLE slots (port text, id int, pad text, PRIMARY KEY (port, id))"
 # A thin line compresses what it can.
 NOISE = " || ".join(f"md5((n + {k}e6)::text)" for k in range(12))
