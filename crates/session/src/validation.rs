@@ -32,8 +32,8 @@ struct OpenValidation<Lease> {
 pub struct Verdicts {
     /// Where that can be read.
     pub position: Position,
-    /// The error, if any site's rows break a constraint or could not be tried.
-    pub failure: Option<SqlError>,
+    /// One whose constraint some site's rows break, or that could not be tried, and the error.
+    pub failure: Option<(Validation, SqlError)>,
 }
 
 /// Reads the verdicts on an index, at or after the position `previous` of its request.
@@ -79,7 +79,9 @@ impl<Lease> Validations<Lease> {
                     },
                 );
                 match runner.run_job(job, TimeLimit { began, timeout: None }).await?.1 {
-                    (Finding::Failed(error), position) => return Ok(Verdicts { position, failure: Some(error) }),
+                    (Finding::Failed(error), position) => {
+                        return Ok(Verdicts { position, failure: Some((index.clone(), error)) });
+                    }
                     (Finding::Passed | Finding::Absent, position) => break position,
                     (Finding::Awaiting, _) => {}
                 }

@@ -107,8 +107,8 @@ struct Execution {
     /// Of its latest run on this node. See [`Confirming`].
     is_fruitless_write: bool,
     has_failed_validation: bool,
-    /// The failure of a validation, after which it has run again.
-    doubted_failure: Option<SqlError>,
+    /// The failures of validations, after each of which it has run again.
+    doubted_failures: Vec<(Validation, SqlError)>,
     /// Those of its role, once it has run on this node.
     rights: Rights,
     queueings: u8,
@@ -143,7 +143,7 @@ impl State {
             was_sent: false,
             is_fruitless_write: false,
             has_failed_validation: false,
-            doubted_failure: None,
+            doubted_failures: Vec::new(),
             queueings: 0,
             fallback: None,
             other_destinations: Vec::new(),
@@ -411,13 +411,16 @@ impl Validating {
 
     /// The sites may have found a row that is newer than the run, and that the transaction would have mended. So it runs once
     /// more before it fails on a row: it then finds the same verdict, unless it has written that owner's rows and tries those itself.
+    /// That run also lets an EXCEPTION clause have the error.
     pub fn resume(mut self, verdicts: Result<Verdicts>) -> State {
-        let may_doubt =
-            |error: &SqlError| self.execution.doubted_failure.is_none() && error.code.as_str().starts_with("23");
+        let may_doubt = |(index, error): &(Validation, SqlError)| {
+            !self.execution.doubted_failures.iter().any(|it| it.0.is(index))
+                && ["22", "23", "54"].iter().any(|class| error.code.as_str().starts_with(class))
+        };
         let error = match verdicts {
-            Ok(Verdicts { failure: Some(error), .. }) if !may_doubt(&error) => error,
+            Ok(Verdicts { failure: Some(failure), .. }) if !may_doubt(&failure) => failure.1,
             Ok(Verdicts { position, failure }) => {
-                self.execution.doubted_failure = self.execution.doubted_failure.take().or(failure);
+                self.execution.doubted_failures.extend(failure);
                 // A run that a stalled copy sent back would not find the verdicts, and would ask for them again.
                 self.execution.transaction.stay_after(Some(position));
                 self.execution.transaction.restart_from(position);
@@ -635,7 +638,7 @@ impl Execution {
             {
                 let cause = transaction.cause_of(error.clone(), answers.len());
                 let is_about_rows = ["22", "23"].iter().any(|class| error.code.as_str().starts_with(class));
-                self.has_failed_validation |= self.doubted_failure.is_some_and(|it| it.message == error.message);
+                self.has_failed_validation |= self.doubted_failures.iter().any(|it| it.1.message == error.message);
                 transaction.has_unchecked_error |= self.has_failed_validation && is_about_rows;
                 let is_repeatable = !self.has_failed_validation && !is_accidental(&error);
                 let ran_on_snapshot = transaction.interactive.is_some() && !self.was_sent;

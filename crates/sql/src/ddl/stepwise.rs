@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Format, Fragment, OwnerId};
-use tidemark_value::Value;
+use tidemark_value::{Value, Zone};
 
 use super::proof::{self, Rule};
 use super::{Statement, index_form, tried_types};
@@ -106,7 +106,7 @@ pub fn prove(
             if !proof::changed_owners(&reference.parent, catalog).is_empty() {
                 mended_owners = proof::written_here(table, catalog);
             }
-            RowRule { reference: Some(Box::new(tried)), ..RowRule::new(table, "true") }
+            rule_for(table, tried)
         }
     };
     validation.rule = Some((RowRule { mended_owners: Some(mended_owners), ..tried }, (rule.violation)(&[])));
@@ -180,11 +180,7 @@ fn keep_parents(
 ) -> Result<Option<TriedReference>> {
     let (mut parent, children) = (catalog.table_to_change(&parent.name)?, proof::written_here(child, catalog));
     let tried = TriedReference { key: key.clone(), child: (child.name.clone(), child.id), keeper: None };
-    let rule = RowRule {
-        kept_columns: key.parent_columns.clone(),
-        reference: Some(Box::new(tried.clone())),
-        ..RowRule::new(&parent, "true")
-    };
+    let rule = RowRule { kept_columns: key.parent_columns.clone(), ..rule_for(&parent, tried.clone()) };
     keeping.rule = Some((rule, fail(sqlstate::INTERNAL_ERROR, "an owner has not promised to keep its keys")));
     keeping.changed = parent.owners(catalog.access.placement());
     keeping.changed.retain(|&owner| !children.iter().any(|&child| key.admits(owner, child)));
@@ -192,6 +188,12 @@ fn keep_parents(
     let keeper = keeping.trial_in(&parent).filter(|_| has_passed).map(|trial| (trial.name.clone(), trial.id));
     proof::conclude_or_await(&mut parent, keeping, &[], statement, catalog)?;
     Ok(keeper.is_some().then_some(TriedReference { keeper, ..tried }))
+}
+
+/// A child's value may be cast to its parent's type by the session's zone.
+fn rule_for(table: &Table, tried: TriedReference) -> RowRule {
+    let time_zone = Some(Zone::in_force().name().to_owned()).filter(|name| name != Zone::UTC.name());
+    RowRule { reference: Some(Box::new(tried)), time_zone, ..RowRule::new(table, "true") }
 }
 
 pub fn try_own_rows(table: &Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {

@@ -9,6 +9,7 @@
 //! For the same reason, a statement that has many notes checks its further children as it goes, and notes only those that fail.
 //! It does not if it may write their parents too, since an action would then mend a child whose check should fail first.
 
+use super::rule::TrialCheck;
 use super::trigger::DueCall;
 use crate::catalog::Event;
 use std::cell::Cell;
@@ -121,6 +122,7 @@ impl<'run> KeyChanges<'run> {
 pub enum Note {
     Key(KeyChange),
     Trigger(DueCall),
+    Trial(TrialCheck),
 }
 
 pub struct KeyChange {
@@ -227,6 +229,10 @@ impl<'run> Machine<'run> {
         for note in notes {
             match note {
                 Note::Key(change) => self.add_key_changes([change])?,
+                Note::Trial(check) => {
+                    self.key_changes.held.add(check.footprint())?;
+                    self.key_changes.notes.push(Note::Trial(check));
+                }
                 Note::Trigger(call) => {
                     self.key_changes.held.add(call.footprint())?;
                     // It may write a parent before a later child is checked.
@@ -334,6 +340,10 @@ impl<'run> Machine<'run> {
         while let Some(note) = queue.pop_front() {
             let KeyChange { reference, owner, values, kind } = match note {
                 Note::Key(change) => change,
+                Note::Trial(check) => {
+                    self.make_trial_check(check)?;
+                    continue;
+                }
                 Note::Trigger(call) => {
                     self.fire_due(call)?;
                     continue;

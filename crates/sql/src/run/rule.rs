@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, OwnerId, Row};
 use tidemark_value::{SqlError, Value};
 
-use super::references::Written;
+use super::references::{Note, Written};
 use super::{Machine, bare_plan, index_entry};
 use crate::catalog::{Catalog, ForeignKey, Index, IndexEntry, RowRule, Table, TriedReference, null_test, quoted};
 use crate::compile::{CompiledRule, compile_rule};
@@ -22,12 +22,27 @@ use crate::validation;
 /// A step may read this many bytes for each that it may write.
 const READ_PER_WRITTEN: usize = 8;
 
+/// Waits for the end of its statement: a child that has no parent yet under a key on trial, or a parent that has given up its values.
+pub struct TrialCheck {
+    table: Arc<Table>,
+    /// Among its rules on trial.
+    trial: usize,
+    key: Bytes,
+    values: Vec<Value>,
+}
+
+impl TrialCheck {
+    pub fn footprint(&self) -> usize {
+        size_of::<Note>() + self.key.len() + self.values.iter().map(Value::footprint).sum::<usize>()
+    }
+}
+
 impl Machine<'_> {
     /// Tries the row in the slots, which is being written at `key` in place of any `old` one. The rules' expressions follow those of the table's checks.
     #[cold]
     pub(super) fn try_rules(&mut self, write: &Write, old: Option<Written>, key: &[u8]) -> Result {
         let (table, owner) = (&write.table, Fragment::of(key).owner);
-        for (expr, trial) in write.checks.iter().skip(table.checks.len()).zip(&table.rules_on_trial) {
+        for (at, (expr, trial)) in write.checks.iter().skip(table.checks.len()).zip(&table.rules_on_trial).enumerate() {
             let Some(rule) = &trial.rule else { continue };
             let mut obeys = Error::apart(rule.zone()?.apply(|| self.truth(expr)))?.is_ok_and(|it| it != Some(false));
             if trial.has_texts() || rule.fitted_rows.is_some() {
@@ -35,11 +50,7 @@ impl Machine<'_> {
                 obeys &= judge_entry(rule, index_entry(table, trial, owner, row, self.access)?) == Ok(true);
             }
             if let Some(tried) = rule.reference.as_deref().filter(|it| it.keeper.is_some()) {
-                let row = self.row(write);
-                let is_kept = |old: Written| old.0 == key && tried.key.columns.iter().all(|&at| old.1[at] == row[at]);
-                if !old.is_some_and(is_kept) {
-                    obeys &= Error::apart(self.has_tried_parent(write, tried, owner))?.unwrap_or(false);
-                }
+                obeys &= Error::apart(rule.zone()?.apply(|| self.try_child((write, at), tried, old, key)))?.is_ok();
             }
             if !obeys {
                 validation::note_breaking_write(table, trial, key, self.context, self.access)?;
@@ -48,10 +59,55 @@ impl Machine<'_> {
         old.map_or(Ok(()), |(old_key, old_row)| self.try_kept_keys(write, old_key, Some((old_row, key))))
     }
 
-    fn has_tried_parent(&mut self, write: &Write, tried: &TriedReference, owner: OwnerId) -> Result<bool> {
-        let Some(reference) = self.tried_reference(write.table.clone(), tried)? else { return Ok(true) };
+    /// A child that has its parent now keeps it, or the loss of that is refused. One that has none may get it from the same statement.
+    fn try_child(
+        &mut self,
+        (write, trial): (&Write, usize),
+        tried: &TriedReference,
+        old: Option<Written>,
+        key: &[u8],
+    ) -> Result {
+        let row = self.row(write);
+        let is_kept = old.is_some_and(|(_, old)| tried.key.columns.iter().all(|&at| old[at] == row[at]));
+        if is_kept && old.is_some_and(|(old_key, _)| old_key == key) {
+            return Ok(());
+        }
+        let Some(reference) = self.tried_reference(write.table.clone(), tried)? else { return Ok(()) };
+        // A key in force checks new values itself, and knows when to.
+        let is_same = |it: &ForeignKey| {
+            is_alike(it, &tried.key, &reference.parent)
+                && (&it.crossings, it.rules.matches_fully) == (&tried.key.crossings, tried.key.rules.matches_fully)
+        };
         let values = reference.child_values(self.row(write))?;
-        Ok(!self.is_orphan(&reference, owner, &values)?)
+        if !is_kept && write.table.foreign_keys.iter().any(is_same)
+            || !self.is_orphan(&reference, Fragment::of(key).owner, &values)?
+        {
+            return Ok(());
+        }
+        let key = Bytes::copy_from_slice(key);
+        self.add_notes(vec![Note::Trial(TrialCheck { table: write.table.clone(), trial, key, values })])
+    }
+
+    /// Once all of its statement's rows are stored.
+    pub(super) fn make_trial_check(&mut self, TrialCheck { table, trial, key, values }: TrialCheck) -> Result {
+        let (trial, owner) = (&table.rules_on_trial[trial], Fragment::of(&key).owner);
+        let Some((rule, tried)) = trial.rule.as_ref().and_then(|it| Some((it, it.reference.as_deref()?))) else {
+            return Ok(());
+        };
+        if tried.keeper.is_none() {
+            let is_needed = rule.zone()?.apply(|| self.is_needed_parent((&table, owner), &values, tried));
+            return if Error::apart(is_needed)?.unwrap_or(true) {
+                Err(validation::key_is_kept(&table).into())
+            } else {
+                Ok(())
+            };
+        }
+        match self.tried_reference(table.clone(), tried)? {
+            Some(reference) if self.is_orphan(&reference, owner, &values)? => {
+                validation::note_breaking_write(&table, trial, &key, self.context, self.access)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// None once its parents are no longer kept. No statement can then use the validation, whatever that finds.
@@ -89,28 +145,23 @@ impl Machine<'_> {
         })
     }
 
-    /// Whether a key on trial needs the parent that has the values of `row`. One that is in force already sees to that itself.
+    /// Whether a key on trial needs a parent that had these `values`, and that no row has replaced. One that is in force already sees to that itself.
     fn is_needed_parent(
         &mut self,
         (parent, owner): (&Arc<Table>, OwnerId),
-        row: &[Value],
+        values: &[Value],
         tried: &TriedReference,
     ) -> Result<bool> {
         let (key, (name, id)) = (&tried.key, &tried.child);
         let Some(child) = Catalog::new(self.access).table(name)?.filter(|it| it.id == *id) else { return Ok(true) };
-        let is_alike = |it: &ForeignKey| {
-            (&it.columns, &it.parent, &it.parent_columns) == (&key.columns, &parent.name, &key.parent_columns)
-                && key.crossings.iter().all(|crossing| it.crossings.contains(crossing))
-        };
-        if child.foreign_keys.iter().any(is_alike) {
+        let keeps_it =
+            |it: &ForeignKey| is_alike(it, key, parent) && key.crossings.iter().all(|pair| it.crossings.contains(pair));
+        if child.foreign_keys.iter().any(keeps_it) || values.iter().any(Value::is_null) {
             return Ok(false);
         }
         let reference = Reference::new(key, child, parent.clone())?;
-        let values = reference.parent_values(row);
-        for owner in
-            if values.iter().any(Value::is_null) { vec![] } else { reference.child_owners(owner, self.access)? }
-        {
-            if self.has_child(&reference, owner, &values)? {
+        for owner in reference.child_owners(owner, self.access)? {
+            if self.has_child(&reference, owner, values)? && !self.has_parent(&reference, owner, values)? {
                 return Ok(true);
             }
         }
@@ -126,7 +177,7 @@ impl Machine<'_> {
         updated: Option<(&[Value], &[u8])>,
     ) -> Result {
         let owner = Fragment::of(old_key).owner;
-        for trial in &write.table.rules_on_trial {
+        for (at, trial) in write.table.rules_on_trial.iter().enumerate() {
             let columns = trial.rule.as_ref().map_or(&[][..], |rule| &rule.kept_columns);
             let is_kept = |(old, key): (&[Value], &[u8])| {
                 Fragment::of(key).owner == owner && columns.iter().all(|&at| old.get(at) == self.row(write).get(at))
@@ -137,12 +188,12 @@ impl Machine<'_> {
             {
                 continue;
             }
-            let row = updated.map_or(self.row(write), |(old, _)| old).to_vec();
-            let tried = trial.rule.as_ref().and_then(|rule| rule.reference.as_deref());
-            let is_needed = tried.map_or(Ok(true), |tried| self.is_needed_parent((&write.table, owner), &row, tried));
-            if Error::apart(is_needed)?.unwrap_or(true) {
+            if trial.rule.as_ref().is_none_or(|rule| rule.reference.is_none()) {
                 return Err(validation::key_is_kept(&write.table).into());
             }
+            let row = updated.map_or(self.row(write), |(old, _)| old);
+            let (key, values) = (Bytes::copy_from_slice(old_key), columns.iter().map(|&at| row[at].clone()).collect());
+            self.add_notes(vec![Note::Trial(TrialCheck { table: write.table.clone(), trial: at, key, values })])?;
         }
         Ok(())
     }
@@ -201,7 +252,7 @@ impl Machine<'_> {
                 if trial.has_texts() || rule.fitted_rows.is_some() {
                     outcome = judge_entry(rule, index_entry(table, trial, owner, row, machine.access)?);
                 } else if let Some(Some(reference)) = &reference {
-                    let values = reference.child_values(row)?;
+                    let values = zone.apply(|| reference.child_values(row))?;
                     outcome = machine.orphans_error(reference, owner, values, &mut found)?.map_or(Ok(true), Err);
                 }
                 bytes += stored.value.len() / READ_PER_WRITTEN;
@@ -240,4 +291,10 @@ fn judge_entry(rule: &RowRule, entry: Option<IndexEntry>) -> Checked<bool> {
         Some(entry) if rule.fitted_rows.is_some() => Ok(!entry.is_too_long()),
         Some(entry) => entry.error.map_or(Ok(false), |error| Err(*error)),
     }
+}
+
+/// Whether a key `in_force` joins the same columns as one that is `tried`, whose `parent` this is.
+fn is_alike(in_force: &ForeignKey, tried: &ForeignKey, parent: &Table) -> bool {
+    (&in_force.columns, &in_force.parent, &in_force.parent_columns)
+        == (&tried.columns, &parent.name, &tried.parent_columns)
 }
