@@ -29,3 +29,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - `verify` on 20 ports fails "what a fault does not touch goes on" when [90 links are cut](cycles.md#checks), as `5578debd` does.
 - `mixed` at peak had 14 of `55T02` in one run, with no older build beside it.
 - A pipeline that is forwarded and also makes a temporary table got `42P01` in place of a refusal, with no effect. [The test of ways](sameness.md) saw it once. It repeats from that script, but not from a short one.
+- With no fault and no rival, a block's COMMIT waited until its `statement_timeout` of 100 s. It had a request id, an UPDATE of another port's rows and a temporary table. [The test of ways](sameness.md) saw it once, on an overloaded machine, and neither a replay nor 50 repeats of that block did.

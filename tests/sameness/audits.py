@@ -2,17 +2,21 @@
 
 import re
 
+from generator import OPEN
 from holes import quoted
 from twins import rows_query
 from ways import Transaction
 
 OURS = "connamespace::regnamespace::text IN ('public', 'ops')"
+NAME = "conname"
+if "notice_and_check_name_differ" in OPEN:
+    NAME = "CASE WHEN contypid = 0 THEN conname ELSE rtrim(conname, '123456789') END"
 CATALOGS = [
     """SELECT table_schema::text, table_name::text, column_name::text, is_nullable::text, is_generated::text, is_identity::text
         FROM information_schema.columns WHERE table_schema IN ('public', 'ops')""",
     """SELECT attrelid::regclass::text, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
         WHERE relnamespace::regnamespace::text IN ('public', 'ops') AND relkind IN ('r', 'v', 'm') AND attnum > 0 AND NOT attisdropped""",
-    f"SELECT conrelid::regclass::text, conname, contype, convalidated, condeferrable, condeferred FROM pg_constraint WHERE {OURS}",
+    f"SELECT conrelid::regclass::text, {NAME}, contype, convalidated, condeferrable, condeferred FROM pg_constraint WHERE {OURS}",
     "SELECT schemaname, tablename, indexname FROM pg_indexes WHERE schemaname IN ('public', 'ops')",
     "SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger WHERE NOT tgisinternal",
 ]

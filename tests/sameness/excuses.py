@@ -151,14 +151,18 @@ ALL = [ARRAY_OF_DOMAIN] + OF_STATEMENTS + OF_WAYS + OF_ERRORS + OF_OUTCOMES + OF
 
 # These are no excuses. They let an episode go past that defect, for as long as it is open.
 if "corners_get_other_errors" in OPEN:
+    OF_COMMANDS = [
+        *OF_COMMANDS,
+        Excuse("known-issues.md", "corners_get_other_errors", "failed .*refresh the view: 23514: value for.*"),
+    ]
     OF_STOPS = OF_STOPS + [
         Excuse("known-issues.md", "corners_get_other_errors", *patterns)
         for patterns in [
             ("25006 cannot execute a write .*", ".*", "read_only = on|READ ONLY"),
             ("40001 .*", ".*", f"{FORWARDED}.*tidemark.counters = (?!.sailings.free)"),
             ('42P01 relation "(numbers|staged)_.*', ".*", "scratch_|staged_"),
-            ("23514 value for domain .*", ".*", r"\nCREATE [^;]* AS SELECT"),
-            ("42883 .*|42804 argument of .*", ".*", "\nALTER TABLE .* TYPE "),
+            ("23514 value for domain .*", ".*", r"\n(CREATE [^;]* AS SELECT|REFRESH)"),
+            ("42883 .*|42804 argument of .*|22P02 invalid input syntax .*", ".*", "\nALTER TABLE .* TYPE "),
         ]
     ]
 

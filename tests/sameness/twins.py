@@ -13,6 +13,7 @@ import excuses
 import snapshots
 import ways
 from client import FIRST_OWN_TYPE, Client, Failure
+from generator import OPEN
 
 SCHEMA = Path(__file__).with_name("schema.sql").read_text()
 STAND_INS = """CREATE SCHEMA tidemark; GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
@@ -215,6 +216,8 @@ class Twins:
 
     def compare(self, transaction, ours, theirs):
         for (text, one), (_, other) in zip(ours, theirs, strict=False):
+            if "notice_and_check_name_differ" in OPEN and "IntervalStyle = iso_8601" in transaction.settings:
+                one, other = replace(one, notices=[]), replace(other, notices=[])
             if essence(text, one) == essence(text, other):
                 continue
             if essence(text, with_arrays_of_domains(one, other)) == essence(text, other):

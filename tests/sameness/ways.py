@@ -58,7 +58,9 @@ def choose(dice, transaction, ports, name):
     if any(it.startswith(("DECLARE", "LOCK", "SAVEPOINT")) for it in statements) and transaction.form in ("string", "pipeline"):
         transaction.form += " with BEGIN"
     transaction.goes_on = transaction.form in BLOCKS and dice.random() < 0.5
-    has_query = any(re.match(r"(SELECT (?!set_config)|INSERT|UPDATE|DELETE|MERGE|WITH|DO|CALL)", it) for it in statements)
+    has_query = any(
+        re.match(r"(SELECT (?!set_config|current_)|INSERT|UPDATE|DELETE|MERGE|WITH|DO|CALL)", it) for it in statements
+    )
     if transaction.kind == "write" and has_query and dice.random() < 0.4:
         transaction.naming = dice.choice(NAMINGS).format(name)
         transaction.repeats = "".join(dice.sample(ports, dice.randint(1, min(2, len(ports)))))
