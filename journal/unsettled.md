@@ -4,7 +4,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 
 - **`simulate --sql --seed 3258` at `03f6e0a8`, and `--mixed --seed 1145` at `4ad443d1`: a block keeps losing.** The first is taken for [a cause that is fixed](bugs/second_try_loses_before_its_commit.md), but that seed was not run with the fix. The second was not traced.
 - The long form of the simulator's test of overload fails [seed 105 of 120](one-door.md#what-the-simulator-asserts).
-- By reading, DDL under a loop over a table that is joined `ON false` gets `55006`, where PostgreSQL passes it.
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.
 - **With `outages = "carry"`, a block lost three times with no fault** (`simulate --carry --seed 1766` near `de9fcf27`). The later fix of the last try's fence may be its cure.
 - **Four of 15,000 seeds at `7c3033ae` failed, and have not been run again.** Two seem to be the checks' own errors, and those checks have been changed:

@@ -11,7 +11,7 @@
 **Siblings.** `FOR ... IN EXECUTE`, DDL in a called function, a table that the block has made, and `PERFORM f() FROM t`.
 
 **Later.** An independent test found that a table under `WHERE false` counted too, although PostgreSQL never opens it. Now it does not.
-One that PostgreSQL plans away for another reason, such as `ON false`, still counts.
+Nor does a side of a join that `ON false` leaves no row from. One that PostgreSQL plans away for another reason still counts.
 
 **Cost.** Such a block now gets `55006`, as in PostgreSQL.
 

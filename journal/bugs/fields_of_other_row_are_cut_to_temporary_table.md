@@ -10,6 +10,6 @@
 
 **Siblings.** The type of one field, `unnest` in `FROM`, and records from `ROW`, functions, variables, parameters and a recursive query's own rows.
 
-**Cost.** Beside any of those, a temporary table's row is refused again: `field_is_refused_beside_other_record`.
+**Cost.** Beside any of those, a temporary table's row was refused again, until [shapes followed values](field_is_refused_beside_other_record.md).
 
 **Test.** `tests/defects/sql/fields_of_other_row_are_cut_to_temporary_table.py`.

@@ -63,6 +63,9 @@ pub struct Column {
     /// prepared statement outlives a table that is dropped and made again.
     #[n(3)]
     pub origin: Option<(u32, i16)>,
+    /// The fields of a `record`, if the compiler knows that all its values have these.
+    #[cbor(skip)]
+    pub shape: Option<tidemark_value::Shape>,
 }
 
 /// The result of a statement.
@@ -236,6 +239,11 @@ pub enum Tag {
     AlterPublication,
     #[n(142)]
     DropPublication,
+    /// This and the next are from format 13 on.
+    #[n(150)]
+    AlterRoutine,
+    #[n(151)]
+    DropRoutine,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -265,9 +273,21 @@ impl PartialEq for Column {
 
 impl Eq for Column {}
 
+impl Tag {
+    /// The nearest that every node knows.
+    pub(crate) fn in_format(self, format: tidemark_base::Format) -> Self {
+        match self {
+            _ if format >= tidemark_base::Format::THIRTEEN => self,
+            Self::AlterRoutine => Self::AlterFunction,
+            Self::DropRoutine => Self::DropFunction,
+            _ => self,
+        }
+    }
+}
+
 impl Column {
     pub fn new(name: impl Into<String>, of: Type) -> Self {
-        Self { name: name.into(), of, modifier: Modifier::None, origin: None }
+        Self { name: name.into(), of, modifier: Modifier::None, origin: None, shape: None }
     }
 
     /// Roughly the memory that it takes.
@@ -335,6 +355,8 @@ impl fmt::Display for Tag {
             Self::Grant => formatter.write_str("GRANT"),
             Self::CreatePublication => formatter.write_str("CREATE PUBLICATION"),
             Self::AlterPublication => formatter.write_str("ALTER PUBLICATION"),
+            Self::AlterRoutine => formatter.write_str("ALTER ROUTINE"),
+            Self::DropRoutine => formatter.write_str("DROP ROUTINE"),
             Self::DropPublication => formatter.write_str("DROP PUBLICATION"),
             Self::CreateTrigger => formatter.write_str("CREATE TRIGGER"),
             Self::AlterTrigger => formatter.write_str("ALTER TRIGGER"),

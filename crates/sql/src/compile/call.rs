@@ -74,6 +74,7 @@ impl Compiler<'_> {
                 } else {
                     (Type::record(), Modifier::None)
                 };
+                self.records.note_other(of);
                 let (volatile, function) = (function.volatile, function.signature().into());
                 Ok(Typed { expr: Expr::Call { callee: callee as u32, function, volatile, arguments }, of, modifier })
             }

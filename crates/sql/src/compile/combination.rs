@@ -28,7 +28,8 @@ impl Compiler<'_> {
                 require_order(of)?;
             }
             let modifier = if one.modifier == other.modifier { one.modifier } else { Modifier::None };
-            Ok(Column { modifier, ..Column::new(&one.name, of) })
+            let shape = one.shape.clone().filter(|_| one.shape == other.shape);
+            Ok(Column { modifier, shape, ..Column::new(&one.name, of) })
         };
         let columns = left_columns.iter().zip(&right_columns).map(common).collect::<Checked<Vec<_>>>()?;
         let branches = [self.branch(left, &left_columns, &columns)?, self.branch(right, &right_columns, &columns)?];

@@ -31,7 +31,8 @@ impl Compiler<'_> {
             return Ok(Typed::new(Expr::Slot(slot), of));
         }
         let records = self.records.count;
-        self.deeper(1, |compiler| compiler.any_expr(written)).inspect(|it| self.note_records(written, it.of, records))
+        self.deeper(1, |compiler| compiler.any_expr(written))
+            .inspect(|it| self.records.note_expr(written, it.of, records))
     }
 
     /// An expression whose context gives it no type.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use tidemark_base::TableId;
 use tidemark_value::{CastContext, Modifier, common_type};
 
+use super::implication::is_never_true;
 use super::scope::{Relation, Scope, locate};
 use super::{Binding, Compiler, Typed};
 use crate::Column;
@@ -25,6 +26,8 @@ struct Names {
     merged: Vec<Slot>,
     listed: Vec<Slot>,
     locked: Vec<(Slot, TableId)>,
+    /// Whether its conditions alone show that the part has no rows.
+    has_no_rows: bool,
 }
 
 /// Where in `FROM` a part stands.
@@ -53,7 +56,7 @@ impl Compiler<'_> {
     pub fn sources(&mut self, written: Option<&tree::From>, locking: Option<&Locking>) -> Result<Sources> {
         let place = Place { earlier: &[], locking, is_nullable: false };
         let side = written.map(|written| self.side(written, place)).transpose()?;
-        let (sources, Names { relations, merged, listed, locked }) =
+        let (sources, Names { relations, merged, listed, locked, .. }) =
             side.map(|side| (side.sources, side.names)).unwrap_or_default();
         let is_missing = |name: &&String| relations.iter().all(|relation| relation.name != **name);
         if let Some(name) = locking.iter().flat_map(|locking| &locking.tables).find(is_missing) {
@@ -122,13 +125,16 @@ impl Compiler<'_> {
             for_update: locking.is_some(),
             ..Joined::new(Part::Source(source), relation.slots(), reads)
         };
-        let names = Names { listed: relation.visible().collect(), relations: vec![relation], merged: vec![], locked };
+        let names =
+            Names { listed: relation.visible().collect(), relations: vec![relation], locked, ..Names::default() };
         Ok((Sources::of(joined), names))
     }
 
     fn join(&mut self, Join { kind, left, right, matching }: &Join, place: Place) -> Result<(Sources, Names)> {
         let nullable_in = |one_sided| place.is_nullable || [one_sided, JoinKind::Full].contains(kind);
+        let first_opened = self.opened_tables.len();
         let mut left = self.side(left, Place { is_nullable: nullable_in(JoinKind::Right), ..place })?;
+        let left_opened = first_opened..self.opened_tables.len();
         let earlier: Vec<_> = place.earlier.iter().copied().chain([&left.names]).collect();
         let mut right =
             self.side(right, Place { earlier: &earlier, is_nullable: nullable_in(JoinKind::Left), ..place })?;
@@ -137,10 +143,11 @@ impl Compiler<'_> {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
             return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
         }
-        let left_columns = left.names.listed.len();
+        let (left_columns, are_empty) = (left.names.listed.len(), [&left, &right].map(|side| side.names.has_no_rows));
         let mut names = std::mem::take(&mut left.names).beside(std::mem::take(&mut right.names))?;
         self.count_nodes(names.listed.len() / 16)?;
         let (on, computed) = self.matching(matching, *kind, left_columns, &mut names)?;
+        names.has_no_rows = self.leave_unopened(*kind, on.as_ref(), are_empty, left_opened);
 
         let mut sources = match kind {
             JoinKind::Inner => left.sources.beside(right.sources, on),
@@ -159,6 +166,21 @@ impl Compiler<'_> {
             return Err(too_complex().into());
         }
         Ok((sources, names))
+    }
+
+    /// PostgreSQL does not open the tables of a side that no row can come from. Returns whether the whole join has no rows.
+    fn leave_unopened(&mut self, kind: JoinKind, on: Option<&Expr>, are_empty: [bool; 2], left: Range<usize>) -> bool {
+        let never_matches = are_empty.contains(&true) || on.is_some_and(is_never_true);
+        let keeps =
+            |one_sided, is_empty: bool| !never_matches || !is_empty && [one_sided, JoinKind::Full].contains(&kind);
+        let (keeps_left, keeps_right) = (keeps(JoinKind::Left, are_empty[0]), keeps(JoinKind::Right, are_empty[1]));
+        if !keeps_right {
+            self.opened_tables.truncate(left.end);
+        }
+        if !keeps_left {
+            self.opened_tables.drain(left);
+        }
+        !keeps_left && !keeps_right
     }
 
     /// The first `left_columns` of the listed `names` are those of the left side.

@@ -40,6 +40,7 @@ mod outside;
 mod planner;
 mod procedure;
 mod reach;
+mod records;
 mod refresh;
 mod routine;
 mod row;
@@ -150,7 +151,7 @@ struct Compiler<'run> {
     aliased_rows: Vec<(Slot, Vec<String>)>,
     /// The first slot of each row of a view, and the places and names of the columns that are newer than the view which reads it.
     view_rows: Vec<(Slot, Vec<(usize, String)>)>,
-    records: row_value::Records,
+    records: records::Records,
     /// Each column that `USING` computes, and the slots that it is made from.
     merged_columns: Vec<(Slot, Vec<Slot>)>,
     /// The slots of the system tables' columns that PostgreSQL computes at each fetch.

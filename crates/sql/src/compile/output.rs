@@ -84,9 +84,11 @@ impl Compiler<'_> {
     pub fn outputs(&mut self, outputs: &[Output], hints: &[Type]) -> Result<(Vec<Expr>, Vec<Column>)> {
         let compile = |(index, output): (usize, &Output)| {
             let typed = self.item(&output.item)?;
-            let Typed { expr, of, modifier } = self.settle(typed, hints.get(index).copied())?;
+            let typed = self.settle(typed, hints.get(index).copied())?;
+            let shape = self.records.shape_of(&typed).filter(|_| typed.of == Type::record());
+            let Typed { expr, of, modifier } = typed;
             let origin = if let Item::Column(path) = output.item { self.origin(path) } else { None };
-            Ok((expr, Column { name: output.name.clone(), of, modifier, origin }))
+            Ok((expr, Column { name: output.name.clone(), of, modifier, origin, shape }))
         };
         outputs.iter().enumerate().map(compile).collect()
     }

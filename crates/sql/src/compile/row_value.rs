@@ -19,47 +19,7 @@ const WRITTEN_ROWS_MAX: usize = 10_000;
 /// Makes something of a row's fields. The type is that of a table, if they are all of its columns.
 pub type Build<'run> = fn(&mut Compiler<'run>, Vec<(String, Typed)>, Option<Type>) -> Result<Typed>;
 
-/// Where the values of type `record` that have come up are from. Their fields are known only if all are rows of temporary tables.
-#[derive(Default)]
-pub struct Records {
-    /// Those of the temporary tables whose whole rows have come up.
-    shapes: Vec<Shape>,
-    has_others: bool,
-    /// How many expressions have given one.
-    pub count: usize,
-}
-
-impl Records {
-    /// For a value that may be a `record` of any shape.
-    pub fn note_other(&mut self, of: Type) {
-        self.has_others |= has_records(of);
-    }
-
-    /// All that a `record` can have, if that is known.
-    fn known_shapes(&self) -> &[Shape] {
-        if self.has_others { &[] } else { &self.shapes }
-    }
-}
-
-fn has_records(of: Type) -> bool {
-    of.element().unwrap_or(of) == Type::record()
-}
-
 impl<'run> Compiler<'run> {
-    /// A built-in can only pass on a `record` that it was given. `earlier` is the [`Records::count`] from before the expression.
-    pub fn note_records(&mut self, written: &Written, of: Type, earlier: usize) {
-        if !has_records(of) {
-            return;
-        }
-        self.records.has_others |= match written {
-            // A column was seen where it was computed.
-            Written::Name(_) | Written::Collated(_) | Written::Star(_) => false,
-            Written::Call(_) if !self.unit.callees.is_empty() => true,
-            _ => self.records.count == earlier,
-        };
-        self.records.count += 1;
-    }
-
     /// `ROW(...)`.
     pub fn written_row(&mut self, fields: &[Written], build: Build<'run>) -> Result<Typed> {
         let (names, fields) = ((1..).map(|number| format!("f{number}")), self.without_stars(fields)?);
@@ -184,7 +144,7 @@ impl<'run> Compiler<'run> {
         let (row, values) = if is_named { self.unbound(row) } else { row(self) }?;
         if let Some(shape) = known_shape(&row).filter(|_| is_temporary) {
             self.records.has_others = had_others;
-            self.records.shapes.extend((!self.records.shapes.contains(&shape)).then_some(shape));
+            self.records.note_temporary(shape);
         }
         // A row that an outer join did not find is NULL, unlike a row of NULLs.
         let signs = match nullable {
@@ -205,8 +165,12 @@ impl<'run> Compiler<'run> {
     pub fn name_or_row(&mut self, name: &Name) -> Result<Typed> {
         match self.name(name) {
             Err(error) if name.qualifier.is_none() && error.code == sqlstate::UNDEFINED_COLUMN => {
-                Ok(self.whole_row(&name.name, Self::row_value)?.ok_or(error)?)
+                match self.gathered_row(name)? {
+                    Some(row) => Ok(row),
+                    None => Ok(self.whole_row(&name.name, Self::row_value)?.ok_or(error)?),
+                }
             }
+            Err(error) if error.code == sqlstate::UNDEFINED_COLUMN => Ok(self.gathered_row(name)?.ok_or(error)?),
             typed => Ok(typed?),
         }
     }
@@ -244,7 +208,8 @@ impl<'run> Compiler<'run> {
     }
 
     pub fn field_value(&mut self, row: Typed, name: &str) -> Result<Typed> {
-        let Some(shape) = known_shape(&row) else { return self.untyped_field(row, name) };
+        self.records.fields_taken += usize::from(row.of == Type::record());
+        let Some(shape) = self.records.shape_of(&row) else { return self.untyped_field(row, name) };
         let missing =
             || fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" not found in data type {}", row.of));
         let at = shape.iter().position(|field| field.name == name).ok_or_else(missing)?;
@@ -267,15 +232,10 @@ impl<'run> Compiler<'run> {
         })
     }
 
-    /// That of a `record`, if only one can be meant.
-    fn untyped_shape(&self, of: Type) -> Option<Shape> {
-        if let [only] = self.records.known_shapes() { (of == Type::record()).then(|| only.clone()) } else { None }
-    }
-
     /// The names that `(row).*` stands for.
     pub fn fields_named(&mut self, row: &Written) -> Result<Vec<String>> {
         let row = self.expr(row)?;
-        let shape = known_shape(&row).or_else(|| self.untyped_shape(row.of));
+        let shape = self.records.shape_of(&row).or_else(|| self.records.only_shape(row.of));
         Ok(shape.ok_or_else(|| no_fields(row.of))?.iter().map(|field| field.name.clone()).collect())
     }
 
@@ -294,7 +254,8 @@ impl<'run> Compiler<'run> {
         }
         let is_untyped = matches!(&columns[..], [only] if only.of == Type::record());
         let may_be_taken = is_untyped && defined.is_empty() && matches!(generator, Generator::Unnest);
-        let taken = self.untyped_shape(Type::record()).filter(|_| may_be_taken);
+        let taken = self.records.only_shape(Type::record()).filter(|_| may_be_taken);
+        self.records.fields_taken += usize::from(taken.is_some());
         if is_untyped == defined.is_empty() && taken.is_none() {
             let problem = if is_untyped { "is required for" } else { "is only allowed for" };
             return Err(crate::error::syntax_error(format!(
@@ -355,7 +316,7 @@ fn call(name: &str, function: Function, arguments: Vec<Expr>) -> Expr {
 }
 
 /// That of its type, or of the `ROW` that it is.
-fn known_shape(row: &Typed) -> Option<Shape> {
+pub fn known_shape(row: &Typed) -> Option<Shape> {
     let model = match &row.expr {
         Expr::Builtin(builtin) if builtin.name == "row" => builtin.arguments.first()?,
         other => other,

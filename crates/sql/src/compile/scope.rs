@@ -238,6 +238,7 @@ impl Compiler<'_> {
         }
         let slot = if scope.clause.is_none() { scope.grouping.slot_of_column(slot) } else { slot };
         let typed = Typed { expr: Expr::Slot(slot), of: column.of, modifier: column.modifier };
+        self.records.note_column(slot, column);
         let stored = relation.stored(path.column);
         // `_version` moves when its table gains a column.
         let is_version = relation.table.as_ref().is_some_and(|table| path.column == table.columns.len());

@@ -9,7 +9,7 @@ use tidemark_value::is_set_function;
 
 use super::scope::Relation;
 use super::{Compiler, Typed};
-use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Generator, SetCall};
 use crate::syntax::tree::{self, Call, Expr as Written, Item, Name};
 
@@ -137,13 +137,15 @@ impl Compiler<'_> {
         (scope.sets, scope.clause, scope.ungrouped) = before;
         scope.aggregates.truncate(aggregates);
         Ok(match &row.columns[..] {
-            [only] if let Some(shape) = only.of.shape() => shape.iter().map(|field| field.name.clone()).collect(),
+            [only] if let Some(shape) = only.of.shape().cloned().or_else(|| self.records.only_shape(only.of)) => {
+                shape.iter().map(|field| field.name.clone()).collect()
+            }
             all => all.iter().map(|column| column.name.clone()).collect(),
         })
     }
 
     /// A row of no type has no fields that can be named. So a subquery in `FROM` gives each field of a built-in's row as a column of its own,
-    /// which only [`Self::field`] finds. JDBC reads a table's primary key through such a row.
+    /// which only [`Self::field`] and [`Self::gathered_row`] find. JDBC reads a table's primary key through such a row.
     pub fn spread_rows(&mut self, items: &[Item]) -> Result<Option<Vec<Item>>> {
         let is_set = |item: &Item| matches!(item, Item::One { expr: Written::Call(call), .. } if is_set_function(&call.name.name));
         if !items.iter().any(is_set) {
@@ -167,6 +169,30 @@ impl Compiler<'_> {
         Ok(Some(spread))
     }
 
+    /// The row whose fields [`Self::spread_rows`] has made columns of, if `name` means one.
+    pub fn gathered_row(&mut self, name: &Name) -> Result<Option<Typed>> {
+        let prefix = format!("{}{FIELD_SEPARATOR}", name.name);
+        let relations = self.scopes.iter().rev().flat_map(|scope| &scope.relations);
+        let fields: Vec<_> = relations
+            .filter(|relation| name.qualifier.as_ref().is_none_or(|it| relation.is_called(it)))
+            .map(|it| {
+                Vec::from_iter(it.columns.iter().filter_map(|it| it.name.strip_prefix(&prefix)).map(String::from))
+            })
+            .find(|fields| !fields.is_empty())
+            .unwrap_or_default();
+        if fields.is_empty() {
+            return Ok(None);
+        }
+        let column = |field: String| {
+            self.name(&Name { name: format!("{prefix}{field}"), ..name.clone() }).map(|value| (field, value))
+        };
+        let fields = fields.into_iter().map(column).collect::<Checked<Vec<_>>>()?;
+        // No built-in gives a row of NULLs, so those come from an outer join or a longer set.
+        let is_missing = fields.iter().map(|(_, it)| Expr::Same(Box::new([it.expr.clone(), Expr::NULL]))).collect();
+        let row = self.row_value(fields, None)?;
+        Ok(Some(Typed::new(Expr::Case(vec![Expr::And(is_missing), Expr::NULL, row.expr]), row.of)))
+    }
+
     fn set_call(&mut self, call: &Call) -> Result<Relation> {
         let is_plain = !call.distinct && call.filter.is_none() && call.order_by.is_empty();
         if !self.allows_sets() || !is_plain || call.star {
@@ -186,6 +212,9 @@ impl Compiler<'_> {
         let (mut generator, arguments, columns) =
             self.generator(&call.name, &call.name.name, arguments, &call.named)?;
         self.unit.reads_node |= !generator.is_pure();
+        if !matches!(generator, Generator::Unnest) {
+            columns.iter().for_each(|column| self.records.note_other(column.of));
+        }
         if let Generator::Routine { is_listed, .. } = &mut generator {
             *is_listed = true;
         }

@@ -180,7 +180,13 @@ impl Compiler<'_> {
 
     /// The index of the variable, and the field of it, that `name` means.
     pub fn known_variable<'name>(&self, name: &'name Name) -> Checked<(usize, Option<&'name str>)> {
-        self.find_variable(name).ok_or_else(|| syntax_error(format!("\"{name}\" is not a known variable")))
+        let outermost = name.qualifier.as_deref().and_then(|it| Name::parts_of(it).0);
+        self.find_variable(name).ok_or_else(|| match outermost {
+            Some(record) if self.is_record(&Name::bare(record)) => {
+                unsupported("assigning to a field of a field", "Assign the whole inner row.")
+            }
+            _ => syntax_error(format!("\"{name}\" is not a known variable")),
+        })
     }
 
     pub fn is_record(&self, name: &Name) -> bool {

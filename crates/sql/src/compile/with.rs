@@ -117,8 +117,6 @@ impl Compiler<'_> {
             State::Stepping { working, columns, uses, visible } if *uses == 0 && now_visible >= *visible => {
                 *uses += 1;
                 self.references.push(*working);
-                // The step that makes its later rows has not been seen yet.
-                columns.iter().for_each(|column| self.records.note_other(column.of));
                 return Ok((Source::Working(*working), columns.clone()));
             }
             State::Compiling if union_of(query).is_none() && is_sorted_or_limited(query) => {
@@ -231,6 +229,7 @@ impl Compiler<'_> {
         let visible = self.named_queries.len();
         self.named_queries[index].state = State::Stepping { working, columns: columns.clone(), uses: 0, visible };
         let types: Vec<_> = columns.iter().map(|column| column.of).collect();
+        let records = self.records.before_step();
         let step = self.select(&union.right, &types);
         let state = replace(&mut self.named_queries[index].state, State::Compiling);
         let (step, given) = step?;
@@ -244,6 +243,13 @@ impl Compiler<'_> {
             let message = "aggregate functions are not allowed in a recursive query's recursive term";
             return Err(fail(sqlstate::INVALID_RECURSION, message).into());
         }
+        if !self.records.is_step_sound(&records, &columns, &given) {
+            let what = "a field of a row whose shape changes in a recursive query";
+            return Err(unsupported(what, "Cast the row to a composite type.").into());
+        }
+        // One column may pass its values to another, so each shape rests on all.
+        let keeps_shapes =
+            columns.iter().zip(&given).all(|(first, later)| first.shape.is_none() || first.shape == later.shape);
         let mut casts = Vec::new();
         for (at, (first, later)) in columns.iter_mut().zip(&given).enumerate() {
             let overall = common_type("UNION", &[first.of, later.of])?;
@@ -261,7 +267,8 @@ impl Compiler<'_> {
                 self.note_conversion(later.of, overall);
                 casts.push((at, Cast::explicit(later.of, overall)?));
             }
-            *first = Column::new(&first.name, overall);
+            let shape = first.shape.take().filter(|_| keeps_shapes);
+            *first = Column { shape, ..Column::new(&first.name, overall) };
         }
         self.outlines.cast(&step, &casts);
         let outer = self.outer_references(first_reference, working);

@@ -184,6 +184,9 @@ impl<'body, 'run> Body<'body, 'run> {
         }
         let place = self.compiler.assignable(name)?;
         let Some(index) = index else { return self.assign(&place, value) };
+        if place.column.of == Type::Jsonb {
+            return Err(crate::error::unsupported("assigning to a part of a jsonb variable", "Use jsonb_set.").into());
+        }
         let element = place
             .column
             .of
