@@ -22,6 +22,9 @@ use crate::error::Result;
 use crate::indexing::{self, PAGE_ROWS, STEP_BYTES};
 use crate::run::{describe_entry, index_entry};
 
+/// How many parts one step looks at, to find one that has keys.
+const EMPTY_PARTS_MAX: usize = 256;
+
 /// Which rows to go through.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mended {
@@ -34,6 +37,8 @@ pub enum Mended {
 pub struct Step {
     /// The key at which the next one begins.
     pub next: Bytes,
+    /// How many rows or entries it has been through.
+    pub keys: i64,
     /// In words, the values of unique indexes that it found in two rows. One of the two is then older than the other.
     pub duplicates: Vec<String>,
     pub table: Arc<Table>,
@@ -65,12 +70,19 @@ pub fn step(mended: Mended, from: &[u8], access: &mut dyn Access) -> Result<Opti
             }
         }
     }
-    let left = parts.into_iter().filter(|(span, ..)| &span.end[..] > from);
-    let Some((span, table, owner, index)) = left.min_by_key(|(span, ..)| span.start.clone()) else { return Ok(None) };
-    let span = Span { start: span.start.max(Bytes::copy_from_slice(from)), ..span };
-    let page = access.scan(&span, Direction::Forward, 4 * PAGE_ROWS)?;
+    parts.retain(|(span, ..)| &span.end[..] > from);
+    parts.sort_by_cached_key(|(span, ..)| span.start.clone());
+    let mut found = None;
+    for (span, table, owner, index) in parts.into_iter().take(EMPTY_PARTS_MAX) {
+        let span = Span { start: span.start.max(Bytes::copy_from_slice(from)), ..span };
+        let page = access.scan(&span, Direction::Forward, 4 * PAGE_ROWS)?;
+        if !found.insert((page, span, table, owner, index)).0.rows.is_empty() {
+            break;
+        }
+    }
+    let Some((page, span, table, owner, index)) = found else { return Ok(None) };
     let next = span.end.clone();
-    let mut step = Step { next, duplicates: Vec::new(), table: table.clone(), rows: Vec::new(), bytes: 0 };
+    let mut step = Step { next, keys: 0, duplicates: Vec::new(), table: table.clone(), rows: Vec::new(), bytes: 0 };
     let mut row = vec![Value::Null; table.columns.len()];
     for (key, stored) in &page.rows {
         access.spend(4 + row.len() as u32)?;
@@ -82,7 +94,7 @@ pub fn step(mended: Mended, from: &[u8], access: &mut dyn Access) -> Result<Opti
             step.bytes += add_entries(table, owner, key, &row, access)?;
             step.rows.push((key.clone(), stored.clone()));
         }
-        step.next = Span::after(key);
+        (step.next, step.keys) = (Span::after(key), step.keys + 1);
         if step.bytes >= STEP_BYTES {
             return Ok(Some(step));
         }

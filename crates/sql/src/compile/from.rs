@@ -45,7 +45,8 @@ const SEQUENCE_BLOCKS: [(&str, Type); 4] =
 const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
 /// `duplicate` describes any broken constraint. Commands of other releases ask for these by name.
-const MEND_INDEXES: [(&str, Type); 2] = [("next_key", Type::Bytea), ("duplicate", Type::Text)];
+const MEND_INDEXES: [(&str, Type); 4] =
+    [("next_key", Type::Bytea), ("duplicate", Type::Text), ("keys", Type::Int8), ("table_name", Type::Text)];
 
 const SCHEMA_DUMP: [(&str, Type); 3] = [("kind", Type::Text), ("name", Type::Text), ("text", Type::Text)];
 const REQUEST_IDS: [(&str, Type); 4] =

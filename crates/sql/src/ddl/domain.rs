@@ -136,7 +136,14 @@ pub fn proved_conditions(table: &Table, catalog: &mut Catalog) -> Result<Vec<Str
             let stored = catalog.domain(domain)?;
             let checks = stored.checks.iter().filter(|it| !it.is_not_valid).map(|it| it.source.as_str());
             for condition in stored.not_null.then_some("VALUE IS NOT NULL").into_iter().chain(checks) {
-                conditions.push(about_column(condition, &column.name)?);
+                let condition = about_column(condition, &column.name)?;
+                // An outer join gives a materialized view NULLs that no domain has tested.
+                let is_view = table.is_populated.is_some();
+                conditions.push(if is_view {
+                    format!("{} IS NULL OR ({condition})", quoted(&column.name))
+                } else {
+                    condition
+                });
             }
             part = (stored.of, stored.modifier);
         }

@@ -139,6 +139,7 @@ impl<'run> Machine<'run> {
         // Nobody else writes incomplete rows, so a long call meets no conflict. Each costs its caller a round trip.
         let is_long = mended == Mended::Incomplete && self.access.format() >= Format::THIRTEEN;
         let (mut next, mut breaches, mut bytes) = (None::<Bytes>, Vec::new(), 0);
+        let (mut keys, mut table) = (0, Value::Null);
         for _ in 0..if is_long { MENDING_STEPS_MAX } else { 1 } {
             let Some(step) = mending::step(mended, next.as_deref().unwrap_or(from), self.access)? else { break };
             breaches.extend_from_slice(&step.duplicates);
@@ -147,14 +148,14 @@ impl<'run> Machine<'run> {
                 breaches.extend(self.orphans(&step)?);
             }
             bytes += step.bytes + step.rows.iter().map(|(_, row)| row.value.len()).sum::<usize>();
-            next = Some(step.next);
+            (next, keys, table) = (Some(step.next), keys + step.keys, Value::text(&step.table.name));
             if bytes >= MENDING_BYTES_MAX || breaches.len() >= indexing::PAGE_ROWS {
                 break;
             }
         }
         let Some(next) = next else { return Ok(()) };
         for breach in [Value::Null].into_iter().chain(breaches.iter().map(Value::text)) {
-            if !offer(self, &mut [Value::Bytea(next[..].into()), breach])? {
+            if !offer(self, &mut [Value::Bytea(next[..].into()), breach, keys.into(), table.clone()])? {
                 break;
             }
         }

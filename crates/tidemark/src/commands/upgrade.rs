@@ -86,8 +86,7 @@ fn awaits_acceptance(status: &NodeStatus) -> bool {
 async fn mend_older_rows(roster: &Roster, members: &[&Member]) -> anyhow::Result<()> {
     let away =
         Vec::from_iter(roster.site_names().into_iter().filter(|site| members.iter().all(|it| it.site != **site)));
-    let (mut breaches, mut call) =
-        (Vec::new(), "SELECT next_key, duplicate FROM tidemark.mend_older_indexes".to_owned());
+    let (mut targets, mut call) = (Vec::new(), "SELECT * FROM tidemark.mend_older_indexes".to_owned());
     if !away.is_empty() {
         // A site that stays with an absent one has no present.
         let away = literal(&away.join(","));
@@ -104,10 +103,10 @@ async fn mend_older_rows(roster: &Roster, members: &[&Member]) -> anyhow::Result
             );
             continue;
         }
-        let target = Target::parse(&roster.dsn_of(own), Path::new(""))?;
-        let mended = indexes::go_through(&site, target, &call, &mut breaches).await;
-        mended.context("the format was not changed. Run this again, or name that site in --without")?;
+        targets.push((site.to_string(), Target::parse(&roster.dsn_of(own), Path::new(""))?));
     }
+    let mended = indexes::go_through(targets, &call).await;
+    let breaches = mended.context("the format was not changed. Run this again, or name that site in --without")?;
     if !breaches.is_empty() {
         let which = if breaches.len() < indexes::SHOWN_MAX { "these rows" } else { "these rows, and perhaps more," };
         say!(
