@@ -56,6 +56,11 @@ pub trait Access: ClusterView {
         None
     }
 
+    /// If it gives a mark, this counts as a read of the whole catalog. Two runs that get the same `contents` find the same in it.
+    fn read_whole_catalog(&mut self) -> Result<Option<CatalogMark>, Stop> {
+        Ok(None)
+    }
+
     /// If it is sure that `keys` are as they were at the `mark`, this counts as a read of each, and says true. Otherwise it reads nothing.
     fn read_again(&mut self, _keys: &CatalogKeys, _mark: &CatalogMark) -> Result<bool, Stop> {
         Ok(false)

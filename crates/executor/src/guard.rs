@@ -331,6 +331,10 @@ impl Access for Guard<'_> {
         Ok(page)
     }
 
+    fn read_whole_catalog(&mut self) -> Result<Option<CatalogMark>, Stop> {
+        in_storage(|| self.inner.read_whole_catalog())
+    }
+
     fn mark_catalog(&self, keys: &CatalogKeys) -> Option<CatalogMark> {
         in_storage(|| self.inner.mark_catalog(keys))
     }

@@ -39,6 +39,8 @@ pub struct Engine {
     /// The last plan of each step, with the shapes that the records had.
     late_steps: Cache<LateKey, (Vec<Shape>, Arc<Plan>), Size>,
     pub(crate) statistics: Statistics,
+    pub(crate) recent_schemas: Arc<crate::system::RecentSchemas>,
+    pub(crate) id_columns: parking_lot::Mutex<Option<Arc<run::IdColumns>>>,
     founder: String,
 }
 
@@ -100,6 +102,8 @@ impl Engine {
             replayed: cache(),
             late_steps: cache(),
             statistics: Statistics::new(),
+            recent_schemas: Arc::default(),
+            id_columns: Default::default(),
             founder: founder.to_owned(),
         }
     }

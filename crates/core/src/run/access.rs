@@ -143,6 +143,10 @@ impl Access for Run<'_> {
         self.packed_part(scan, summary, packing)
     }
 
+    fn read_whole_catalog(&mut self) -> Result<Option<CatalogMark>, Stop> {
+        self.read_whole_schema()
+    }
+
     fn mark_catalog(&self, keys: &CatalogKeys) -> Option<CatalogMark> {
         self.mark_of(keys)
     }

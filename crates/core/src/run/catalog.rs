@@ -37,6 +37,16 @@ impl Run<'_> {
         self.check_still_held(Fragment::SCHEMA).map(|()| true)
     }
 
+    /// Only for a snapshot. Any other run must note the ranges that it reads.
+    pub(super) fn read_whole_schema(&mut self) -> Result<Option<CatalogMark>, Stop> {
+        if self.discipline != Discipline::Snapshot {
+            return Ok(None);
+        }
+        let contents = Arc::downgrade(&self.frontier.schema) as Weak<_>;
+        let mark = CatalogMark { contents, newest: self.frontier.newest_schema_change };
+        Ok(self.read_if_unchanged(&CatalogKeys::default(), &mark)?.then_some(mark))
+    }
+
     /// Whether each read of the catalog finds its key's last version in the frontier.
     fn sees_whole_schema(&self) -> bool {
         self.frontier.newest_schema_change <= self.at && self.away.is_empty() && !self.writes.changes_schema()

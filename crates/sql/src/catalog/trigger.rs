@@ -35,6 +35,9 @@ pub struct Trigger {
     pub is_enabled: bool,
     #[n(11)]
     pub comment: Option<String>,
+    /// Set by `ENABLE ALWAYS`. No session here is a replica, so it is only kept for a dump. An earlier release drops it.
+    #[n(12)]
+    pub is_always: Option<()>,
 }
 
 /// In the order in which PostgreSQL lists them.
@@ -67,6 +70,10 @@ impl Event {
 impl Trigger {
     pub fn timing(&self) -> &'static str {
         if self.is_before { "BEFORE" } else { "AFTER" }
+    }
+
+    pub fn fires_always(&self) -> bool {
+        self.is_enabled && self.is_always.is_some()
     }
 
     pub fn level(&self) -> &'static str {
@@ -109,6 +116,7 @@ impl Trigger {
         let (name, on) = (quoted(&self.name), written_name(&table.name));
         let mut all = vec![self.definition(&table.column_names(&self.columns), (&on, &written_name(&self.function)))];
         all.extend((!self.is_enabled).then(|| format!("ALTER TABLE {on} DISABLE TRIGGER {name}")));
+        all.extend(self.fires_always().then(|| format!("ALTER TABLE {on} ENABLE ALWAYS TRIGGER {name}")));
         all.extend(self.comment.iter().map(|text| format!("COMMENT ON TRIGGER {name} ON {on} IS {}", literal(text))));
         all.join("; ")
     }

@@ -81,8 +81,8 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             Alteration::Adopt(written) => super::adoption::adopt(name, written, statement, catalog)?,
             Alteration::ValidateConstraint(constraint) => validate(&table, constraint, statement, catalog)?,
             Alteration::SetDeferral(constraint, deferral) => set_deferral(table, constraint, *deferral, catalog)?,
-            Alteration::SwitchTriggers { name, is_enabled, with_foreign_keys } => {
-                super::trigger::switch(table, name.as_deref(), *is_enabled, *with_foreign_keys, catalog)?
+            Alteration::SwitchTriggers { name, is_enabled, is_always, with_foreign_keys } => {
+                super::trigger::switch(table, name.as_deref(), (*is_enabled, *is_always), *with_foreign_keys, catalog)?
             }
             Alteration::SetOptions(options) => set_options(table, options, statement, catalog)?,
         }

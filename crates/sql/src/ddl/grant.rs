@@ -106,10 +106,14 @@ pub fn alter_function(
     })?;
     let is_procedure =
         catalog.functions(&signature.name)?.iter().any(|it| it.signature() == signature && it.is_procedure);
-    if change.expects_procedure && !is_procedure {
+    if change.expects_procedure == Some(true) && !is_procedure {
         return Err(crate::error::fail(sqlstate::WRONG_OBJECT_TYPE, format!("{signature} is not a procedure")).into());
     }
-    note_write_grants(catalog).map(|()| if is_procedure { Tag::AlterProcedure } else { Tag::AlterFunction })
+    note_write_grants(catalog).map(|()| match change.expects_procedure {
+        None => Tag::AlterRoutine,
+        _ if is_procedure => Tag::AlterProcedure,
+        _ => Tag::AlterFunction,
+    })
 }
 
 /// Tells each role whether some grant lets it write, so that a session need not look at every object to learn that.

@@ -76,7 +76,7 @@ pub fn run(
 pub fn switch(
     mut table: Table,
     name: Option<&str>,
-    is_enabled: bool,
+    (is_enabled, is_always): (bool, bool),
     with_foreign_keys: bool,
     catalog: &mut Catalog,
 ) -> Result {
@@ -86,7 +86,11 @@ pub fn switch(
     }
     name.map(|name| place_of(&table, name)).transpose()?;
     let is_meant = |trigger: &&mut Trigger| name.is_none_or(|name| trigger.name == name);
-    table.change_triggers(|all| all.iter_mut().filter(is_meant).for_each(|it| it.is_enabled = is_enabled));
+    table.change_triggers(|all| {
+        all.iter_mut()
+            .filter(is_meant)
+            .for_each(|it| (it.is_enabled, it.is_always) = (is_enabled, is_always.then_some(())))
+    });
     Ok(catalog.put_table(table)?)
 }
 

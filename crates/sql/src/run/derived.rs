@@ -59,8 +59,9 @@ impl Machine<'_> {
 
     /// Whether the statement needs an administrator. A role with limited rights gets no temporary table, since it has only what
     /// it was granted.
-    pub fn is_for_administrators(&mut self, is_limited: bool) -> Result<bool> {
-        Ok(match &self.plan.action {
+    pub fn is_for_administrators(&mut self, action: &Action) -> Result<bool> {
+        let is_limited = self.told.is_some();
+        Ok(match action {
             Action::Schema(written) => {
                 is_limited || !ddl::temporary::is_meant(written, &mut Catalog::new(self.access))?
             }

@@ -1,34 +1,75 @@
 //! What `pg_dump` is shown of a sequence. The other sites tell of their counters. Their rows count too, since a site
 //! cannot tell before format 11, and a lost one may never have.
 
-use tidemark_base::{OwnerId, SiteId};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use tidemark_base::{CatalogMark, OwnerId, SiteId};
 use tidemark_value::{Type, Value};
 
 use super::Machine;
-use crate::catalog::{Block, Catalog, Counter, Privilege, Sequence, Table, literal, quoted, split_name, written_name};
+use crate::catalog::{
+    Block, Catalog, Counter, Privilege, Sequence, Table, TableColumn, literal, quoted, search_path, split_name,
+    written_name,
+};
 use crate::compile::sequences_behind_default;
 use crate::ddl::{id_as_number, is_string};
 use crate::error::Result;
 use crate::role::Requirement;
 use crate::scope;
 
+/// The columns whose defaults draw from each sequence. To find them compiles every default, so a dump's next query uses them again.
+pub struct IdColumns {
+    mark: Option<CatalogMark>,
+    /// The functions that defaults call resolve their names by it.
+    search_path: Option<String>,
+    tables: Vec<Arc<Table>>,
+    /// The places of tables and of their columns.
+    by_sequence: HashMap<String, BTreeSet<(usize, usize)>>,
+}
+
+fn may_keep_ids(column: &TableColumn) -> bool {
+    column.of.is_integer() || matches!(column.of, Type::Numeric | Type::Bpchar) || is_string(column.of)
+}
+
 impl Machine<'_> {
-    /// This site's `own` counter, unless another site may have drawn a later value.
-    pub fn dumped_counter(&mut self, sequence: &Sequence, own: Counter) -> Result<Counter> {
-        let (tables, here) = (Catalog::new(self.access).tables()?, self.access.client_site());
-        let mut columns = Vec::new();
-        for table in &tables {
-            for (at, column) in table.visible_columns() {
-                let is_owner = sequence.owned_by.as_ref().is_some_and(|it| it.0 == table.name && it.1 == at);
-                let keeps_ids =
-                    column.of.is_integer() || matches!(column.of, Type::Numeric | Type::Bpchar) || is_string(column.of);
-                if keeps_ids
-                    && (is_owner || sequences_behind_default(table, column, self.access)?.contains(&sequence.name))
-                {
-                    columns.push((table, at));
+    fn id_columns(&mut self) -> Result<Arc<IdColumns>> {
+        let mark = if self.access.has_temporary_tables() { None } else { self.access.read_whole_catalog()? };
+        let (search_path, kept) = (search_path(self.access), &self.engine().id_columns);
+        let is_same = |it: &Arc<IdColumns>| {
+            it.mark.as_ref().zip(mark.as_ref()).is_some_and(|(one, other)| one.contents.ptr_eq(&other.contents))
+                && it.search_path == search_path
+        };
+        if let Some(known) = kept.lock().clone().filter(is_same) {
+            return Ok(known);
+        }
+        let (tables, mut by_sequence) = (Catalog::new(self.access).tables()?, HashMap::<_, BTreeSet<_>>::new());
+        for (place, table) in tables.iter().enumerate() {
+            for (at, column) in table.visible_columns().filter(|(_, column)| may_keep_ids(column)) {
+                for name in sequences_behind_default(table, column, self.access)? {
+                    by_sequence.entry(name).or_default().insert((place, at));
                 }
             }
         }
+        let found = Arc::new(IdColumns { mark, search_path, tables, by_sequence });
+        if found.mark.is_some() {
+            *kept.lock() = Some(found.clone());
+        }
+        Ok(found)
+    }
+
+    /// This site's `own` counter, unless another site may have drawn a later value.
+    pub fn dumped_counter(&mut self, sequence: &Sequence, own: Counter) -> Result<Counter> {
+        let (known, here) = (self.id_columns()?, self.access.client_site());
+        let tables = &known.tables;
+        let mut places = known.by_sequence.get(&sequence.name).cloned().unwrap_or_default();
+        if let Some((name, at)) = &sequence.owned_by
+            && let Some(owner) = tables.iter().position(|table| table.name == *name)
+            && tables[owner].visible_columns().any(|(place, column)| place == *at && may_keep_ids(column))
+        {
+            places.insert((owner, *at));
+        }
+        let mut columns = Vec::from_iter(places.into_iter().map(|(table, at)| (&tables[table], at)));
         let (mut among, own_blocks) =
             (vec![Block { first: sequence.min, last: sequence.max }], sequence.blocks_of(here));
         // Then programs draw the ids themselves, for any key in its schema. A key may have other numbers too, so only likely ones count.

@@ -205,7 +205,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn require_executable(&self, plan: &Plan, text: &str) -> Result {
+    fn require_executable(&mut self, plan: &Plan, text: &str) -> Result {
         let refuse = |what, hint| Err(unsupported(what, hint).into());
         match plan.action {
             Action::Copy(_) | Action::Explain(_) | Action::Analyze(_) => {
@@ -218,7 +218,11 @@ impl<'run> Machine<'run> {
                 refuse("tidemark.request_id() in EXECUTE", "Call it in the statement that the client sends.")
             }
             _ if !plan.action.defines() => Ok(()),
-            _ if self.level != Group::Administrator => Err(Group::Administrator.denied().into()),
+            _ if self.bars_temporary_tables()
+                || self.level != Group::Administrator && self.is_for_administrators(&plan.action)? =>
+            {
+                Err(Group::Administrator.denied().into())
+            }
             _ if !self.may_define() => refuse(
                 "DDL in a function that is not called from DO",
                 "Write DO $$ BEGIN PERFORM f(); END $$, or CALL the procedure there.",

@@ -81,6 +81,7 @@ use tidemark_base::{Access, Scope, Stop};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 
 pub use counters::take_counter_conflict;
+pub use dumped_counter::IdColumns;
 pub use expr::evaluate_constant;
 pub use formulas::{describe_entry, index_entry};
 pub use locked_rows::{note_all_rows_gone, take_changed_rows};
@@ -265,7 +266,7 @@ pub fn run(
         (engine.founder(), Some(engine), draws, rows_max);
     (machine.told, machine.level, machine.call_number) = (grantee, level.unwrap_or(Group::Administrator), call_number);
     // Before anything is read: such a statement's errors show rows, and its validations are run by the node itself.
-    if machine.level != Group::Administrator && machine.is_for_administrators(grantee.is_some())? {
+    if machine.level != Group::Administrator && machine.is_for_administrators(&plan.action)? {
         return Err(Group::Administrator.denied().into());
     }
     machine.grantee = grantee;

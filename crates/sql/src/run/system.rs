@@ -51,7 +51,7 @@ impl<'run> Machine<'run> {
     pub(super) fn inspector(&mut self) -> (&mut Inspector, &mut Held<'run>, &mut dyn Access) {
         let is_administrator = self.level == crate::Group::Administrator;
         let bars_temporary_tables = self.access.has_temporary_tables() && self.bars_temporary_tables();
-        let Self { inspector, access, context, founder, memory, .. } = self;
+        let Self { inspector, access, context, founder, memory, engine, .. } = self;
         // A function may have a search path of its own.
         let search_path = search_path(*access);
         inspector.take_if(|it| {
@@ -69,7 +69,8 @@ impl<'run> Machine<'run> {
                 bars_temporary_tables,
                 search_path,
             };
-            Box::new((Inspector::new(caller), Held::new(memory)))
+            let recent = engine.map(|it| it.recent_schemas.clone()).unwrap_or_default();
+            Box::new((Inspector::new(caller, recent), Held::new(memory)))
         });
         (inspector, held, *access)
     }

@@ -203,6 +203,7 @@ pub enum Alteration {
     SwitchTriggers {
         name: Option<String>,
         is_enabled: bool,
+        is_always: bool,
         with_foreign_keys: bool,
     },
 }
@@ -386,8 +387,8 @@ pub struct CreateFunction {
 /// What is None stays as it is.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FunctionChange {
-    /// Whether the statement is `ALTER PROCEDURE`.
-    pub expects_procedure: bool,
+    /// Whether the statement is `ALTER PROCEDURE`. None is `ALTER ROUTINE`.
+    pub expects_procedure: Option<bool>,
     pub is_definer: Option<bool>,
     pub search_path: Option<Option<String>>,
 }

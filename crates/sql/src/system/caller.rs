@@ -29,6 +29,15 @@ impl Caller {
         if self.is_in_definer { &self.founder } else { self.user() }
     }
 
+    /// Whether the system tables have the same rows for both.
+    pub fn is_shown_the_same(&self, other: &Self) -> bool {
+        let Self { session, founder, site, is_administrator, is_in_definer, bars_temporary_tables, search_path } = self;
+        (&session.user, &session.settings) == (&other.session.user, &other.session.settings)
+            && (founder, site, search_path) == (&other.founder, &other.site, &other.search_path)
+            && [*is_administrator, *is_in_definer, *bars_temporary_tables]
+                == [other.is_administrator, other.is_in_definer, other.bars_temporary_tables]
+    }
+
     /// None if there is no such setting.
     pub fn setting(&self, name: &str) -> Checked<Option<&str>> {
         if let Some(path) = self.search_path.as_ref().filter(|_| name.eq_ignore_ascii_case("search_path")) {

@@ -40,6 +40,8 @@ pub(super) enum Body {
     /// It reads nothing from the store.
     OfCaller(fn(&Caller, &[Value]) -> Checked<Value>),
     OfSchema(fn(&Objects, &[Value]) -> Checked<Value>),
+    /// The position after all that the site has committed, as far as this node knows.
+    Present,
     /// It says whose sizes make the answer. None means NULL.
     Size(SizeParts),
     /// It finishes a cast to this type: see [`Type::is_reference`].
@@ -355,7 +357,7 @@ impl Functions {
 
     fn add_replication(&mut self) {
         // There is no type `pg_lsn`, and no node is in recovery.
-        self.of_schema("pg_current_wal_lsn", &[&[]], Text, |objects, _| Ok(objects.present.to_string().into()));
+        self.add("pg_current_wal_lsn", &[&[]], Text, Body::Present);
         self.of_caller("pg_last_wal_receive_lsn", &[&[]], Text, |_, _| Ok(Value::Null));
         self.of_schema("pg_get_replica_identity_index", &[&[Regclass]], Oid, |objects, a| {
             let primary = objects.indexes().find(|(_, index)| index.is_primary && index.table == oid(&a[0]));

@@ -107,7 +107,6 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
     }
     tables.iter().for_each(|table| loader.add_triggers(table));
     loader.objects.publications = catalog.publications()?;
-    loader.objects.present = crate::replication::present(catalog.access);
     loader.add_roles(crate::Role::all(catalog.access)?)?;
     Ok(loader.objects)
 }
@@ -125,7 +124,6 @@ impl<'tables> Loader<'tables> {
             roles: Vec::new(),
             triggers: Vec::new(),
             publications: Vec::new(),
-            present: Default::default(),
             types: Vec::new(),
             comments: BTreeMap::new(),
             places: HashMap::new(),

@@ -9,6 +9,7 @@
 //!   `load` makes those from our catalog. **A new kind of object is added there**, and the tables then show it.
 //! - `tables` has one [`SystemTable`] for each table: its columns, and a function that makes its rows. **To add a table**,
 //!   list it in one of those files.
+//! - `recent` lets a read use the objects and rows that an earlier one has made of the same catalog.
 //! - `functions` lists the functions. `names` resolves `regclass` and its kin, `definitions` writes what `pg_get_indexdef` and
 //!   its kin return, and `caller` knows who is asking, and with which settings.
 
@@ -20,10 +21,11 @@ mod names;
 mod objects;
 mod privileges;
 mod qualified;
+mod recent;
 mod tables;
 mod user_types;
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 pub use caller::Caller;
 pub use definitions::argument;
@@ -32,6 +34,8 @@ pub use load::{row_type_oid, serial_oid, table_oid};
 pub use objects::DATABASE_NAME;
 use objects::Objects;
 pub use objects::{hashed_oid, is_hashed_oid};
+pub use recent::RecentSchemas;
+use recent::{Inspected, Rows};
 pub use tables::{Computed, SystemTable, activity, find_table};
 use tidemark_base::{Access, TableId};
 use tidemark_value::Value;
@@ -51,7 +55,8 @@ const KEPT_TABLE_BYTES_MAX: usize = 32 << 20;
 /// What one statement has learned of the schema. No statement that uses it can change the schema meanwhile.
 pub struct Inspector {
     pub caller: Caller,
-    objects: Option<Rc<Objects>>,
+    recent: Arc<RecentSchemas>,
+    inspected: Option<Arc<Inspected>>,
     tables: Vec<(&'static SystemTable, Listing)>,
     kept_bytes: usize,
 }
@@ -59,9 +64,9 @@ pub struct Inspector {
 /// The rows of one table.
 #[derive(Clone)]
 pub enum Listing {
-    Kept(Rc<[Vec<Value>]>),
+    Kept(Rows),
     /// They are too many to keep.
-    MadeAnew(&'static SystemTable, Rc<Objects>),
+    MadeAnew(&'static SystemTable, Arc<Objects>),
 }
 
 impl Listing {
@@ -89,8 +94,8 @@ impl Listing {
 }
 
 impl Inspector {
-    pub fn new(caller: Caller) -> Self {
-        Self { caller, objects: None, tables: Vec::new(), kept_bytes: 0 }
+    pub fn new(caller: Caller, recent: Arc<RecentSchemas>) -> Self {
+        Self { caller, recent, inspected: None, tables: Vec::new(), kept_bytes: 0 }
     }
 
     /// For one scan. `hold` is told of the memory that is taken, which stays in use as long as this does.
@@ -126,12 +131,17 @@ impl Inspector {
         if table.name == tables::replication::SLOTS {
             return Ok(Listing::Kept(tables::replication::slots(table, access)?.into()));
         }
-        let objects = self.objects(access)?.clone();
+        let inspected = self.inspected(access)?.clone();
+        let objects = inspected.objects.clone();
         if self.tables.iter().all(|(known, _)| known.name == tables::replication::SLOTS) {
             hold(objects.count() * OBJECT_BYTES, access)?;
         }
-        pay(access, objects.count() * ROW_NANOSECONDS)?;
         let room = KEPT_TABLE_BYTES_MAX.min(KEPT_BYTES_MAX - self.kept_bytes);
+        if let Some((rows, bytes)) = inspected.rows(table).filter(|(_, bytes)| *bytes <= room) {
+            self.kept_bytes += bytes;
+            return hold(bytes, access).map(|()| Listing::Kept(rows));
+        }
+        pay(access, objects.count() * ROW_NANOSECONDS)?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         table.each_row(&objects, &mut |row| {
             bytes += crate::spool::row_bytes(&row);
@@ -142,7 +152,9 @@ impl Inspector {
             return Ok(Listing::MadeAnew(table, objects));
         }
         self.kept_bytes += bytes;
-        hold(bytes, access).map(|()| Listing::Kept(rows.into()))
+        let rows = rows.into();
+        inspected.keep(table, &rows, bytes);
+        hold(bytes, access).map(|()| Listing::Kept(rows))
     }
 
     pub fn call(&mut self, function: &SystemFunction, arguments: &[Value], access: &mut dyn Access) -> Result<Value> {
@@ -153,6 +165,7 @@ impl Inspector {
         Ok(match function.body {
             functions::Body::OfCaller(body) => body(&self.caller, arguments)?,
             functions::Body::OfSchema(body) => body(self.objects(access)?, arguments)?,
+            functions::Body::Present => crate::replication::present(access).to_string().into(),
             functions::Body::Size(_) => Value::Null,
             functions::Body::Lookup(of) => names::look_up(self.objects(access)?, of, &arguments[0])?,
         })
@@ -171,10 +184,14 @@ impl Inspector {
         }
     }
 
-    pub fn objects(&mut self, access: &mut dyn Access) -> Result<&Rc<Objects>> {
-        Ok(match &mut self.objects {
-            Some(objects) => objects,
-            empty => empty.insert(load::load(self.caller.clone(), access)?.into()),
+    pub fn objects(&mut self, access: &mut dyn Access) -> Result<&Objects> {
+        Ok(&self.inspected(access)?.objects)
+    }
+
+    fn inspected(&mut self, access: &mut dyn Access) -> Result<&Arc<Inspected>> {
+        Ok(match &mut self.inspected {
+            Some(inspected) => inspected,
+            empty => empty.insert(self.recent.inspect(&self.caller, access)?),
         })
     }
 }

@@ -46,8 +46,6 @@ pub struct Objects {
     /// Those of one table are together, in the order of their names.
     pub triggers: Vec<TableTrigger>,
     pub publications: Vec<crate::catalog::Publication>,
-    /// After all that the site has committed, as far as this node knows.
-    pub present: crate::replication::Lsn,
     pub types: Vec<super::user_types::DefinedType>,
     /// By an object's OID and a column's number or zero: the object's class, and what COMMENT has said.
     pub comments: BTreeMap<(u32, i32), (u32, String)>,

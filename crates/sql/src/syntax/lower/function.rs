@@ -57,7 +57,7 @@ impl Lowering<'_> {
     }
 
     pub fn alter_function(self, written: &pg::AlterFunctionStmt) -> Checked<Schema> {
-        let expects_procedure = written.objtype() == pg::ObjectType::ObjectProcedure;
+        let expects_procedure = are_procedures(written.objtype());
         let mut change = FunctionChange { expects_procedure, ..FunctionChange::default() };
         let refused = || unsupported("this form of ALTER FUNCTION", "Use CREATE OR REPLACE FUNCTION.");
         for action in each!(&written.actions, DefElem) {

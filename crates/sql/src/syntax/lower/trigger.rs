@@ -57,6 +57,7 @@ impl Lowering<'_> {
             old_table: None,
             new_table: None,
             is_enabled: true,
+            is_always: None,
             comment: None,
         };
         for transition in each!(transition_rels, TriggerTransition) {
@@ -80,7 +81,7 @@ impl Lowering<'_> {
     }
 }
 
-/// `ENABLE TRIGGER` or `DISABLE TRIGGER`, if it is one. No session is a replica, so `ALWAYS` adds nothing.
+/// `ENABLE TRIGGER` or `DISABLE TRIGGER`, if it is one.
 pub fn switch(kind: AlterTableType, name: &str) -> Option<Alteration> {
     use AlterTableType::{
         AtDisableTrig, AtDisableTrigAll, AtDisableTrigUser, AtEnableAlwaysTrig, AtEnableTrig, AtEnableTrigAll,
@@ -91,6 +92,7 @@ pub fn switch(kind: AlterTableType, name: &str) -> Option<Alteration> {
     is_switch.then(|| Alteration::SwitchTriggers {
         name: given(name),
         is_enabled,
+        is_always: kind == AtEnableAlwaysTrig,
         with_foreign_keys: kind == AtDisableTrigAll,
     })
 }

@@ -47,7 +47,12 @@ pub fn statement(written: &NodeEnum) -> Checked<Option<Statement>> {
                 Some(NodeEnum::ObjectWithArgs(written)),
             ) => {
                 let (name, types) = function::signature(written)?;
-                (Tag::AlterFunction, Owned::Function(name, types), required(&alter.newowner)?)
+                let tag = match alter.object_type() {
+                    ObjectType::ObjectProcedure => Tag::AlterProcedure,
+                    ObjectType::ObjectRoutine => Tag::AlterRoutine,
+                    _ => Tag::AlterFunction,
+                };
+                (tag, Owned::Function(name, types), required(&alter.newowner)?)
             }
             (ObjectType::ObjectSchema, Some(NodeEnum::String(name))) => {
                 (Tag::AlterSchema, Owned::Schema(name.sval.clone()), required(&alter.newowner)?)

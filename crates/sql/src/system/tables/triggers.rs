@@ -21,7 +21,7 @@ fn triggers(objects: &Objects, rows: &mut Rows) {
         let events: i32 = trigger.events.iter().map(|event| event.bit()).sum();
         row!(rows, oid: *oid, tgrelid: *table, tgname: trigger.name.as_str(), tgfoid: *function,
             tgtype: events + i32::from(trigger.is_for_each_row) + 2 * i32::from(trigger.is_before),
-            tgenabled: if trigger.is_enabled { 'O' } else { 'D' }, tgnargs: trigger.arguments.len() as i64,
+            tgenabled: if trigger.fires_always() { 'A' } else if trigger.is_enabled { 'O' } else { 'D' }, tgnargs: trigger.arguments.len() as i64,
             tgattr: Value::vector(columns.iter().map(|&number| number.into())),
             tgargs: Vec::from_iter(trigger.arguments.iter().flat_map(|it| it.bytes().chain([0]))),
             tgqual: trigger.condition.as_ref().map(|source| definitions::expression(source, false)),
