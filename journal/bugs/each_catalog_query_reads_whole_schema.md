@@ -8,6 +8,7 @@
 every table's defaults. We saw only the first at 200 tables, where the second was a tenth of the time.
 
 **Fix.** A node keeps what both have made, and a read uses it again while the catalog is the same, as are the role and its settings (`system/recent.rs`).
+1,500 tables now take 8.5 s, in a debug build on a crowded machine.
 
 **Siblings.** The queries for each view and function, and those of any tool that reads the catalogs.
 

@@ -13,8 +13,6 @@ from ways import Transaction
 
 # Scripts in tests/defects, each with the ways of sending that meet it. They are avoided for as long as it is open.
 AVOIDED = {
-    "temporary_table_in_block_needs_administrator": r" as clerk.*DO \$\$.*CREATE TEMP",
-    "forwarded_block_with_explain_never_commits": rf"{ways.FORWARDED}.*\nEXPLAIN",
     "repeat_gets_no_answer": r"repeated at.*nextval.*FROM STDIN",
 }
 

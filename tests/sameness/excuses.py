@@ -52,6 +52,12 @@ OF_WAYS = [
         text=f"{FORWARDED}.*CREATE TEMP",
     ),
     Excuse(
+        "forwarding.md",
+        "`setval`, which writes the counter of the client's site.",
+        "0A000 setval in a transaction that is forwarded .*",
+        text=FORWARDED,
+    ),
+    Excuse(
         "counters.md",
         "A query of its table gets `0A000` if the column is in a key, an index or a foreign key, is generated,",
         "0A000 .* as a counter, since .*",

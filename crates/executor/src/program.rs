@@ -96,6 +96,9 @@ pub struct Call {
     /// Whether that is the answer itself, and no digest of it. From format 12 on.
     #[cbor(n(23), default)]
     pub is_seen_verbatim: bool,
+    /// Set if it was a plan from `EXPLAIN`, for which any other will do. An earlier release skips this, and wants the same plan.
+    #[n(26)]
+    pub has_seen_plan: Option<()>,
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
     #[n(7)]
     pub won: Option<Box<RowVersion>>,
@@ -622,6 +625,7 @@ impl Call {
             allows_other_columns: false,
             seen: None,
             is_seen_verbatim: false,
+            has_seen_plan: None,
             won: None,
             guesses: None,
             settings: None,

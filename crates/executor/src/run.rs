@@ -590,8 +590,11 @@ fn is_about_ownership(stop: &Stop, access: &dyn Access) -> bool {
 
 /// For a `call` that has not given the answer that was seen.
 fn end_of_other_answer(call: usize, error: Option<SqlError>, guard: Guard) -> End {
-    // The site that gave that answer holds other rows than this one, so no retry would help.
-    let is_unchecked = |error: &SqlError| error.code == sqlstate::NO_COPY_HELD && is_forwarded(&guard);
+    // The site that gave that answer holds other rows and counters than this one, so no retry would help.
+    let is_unchecked = |error: &SqlError| {
+        is_forwarded(&guard)
+            && (error.code == sqlstate::NO_COPY_HELD || error.message == tidemark_sql::forwarded_setval().message)
+    };
     error.filter(is_unchecked).map_or_else(|| End::Changed { call, reads: guard.into_notes().reads }, End::Failed)
 }
 

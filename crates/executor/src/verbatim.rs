@@ -19,12 +19,15 @@ impl Call {
     pub fn see(&mut self, answer: &Answer) {
         let verbatim = if answer.may_be_verbatim { self.verbatim(answer) } else { None };
         (self.seen, self.is_seen_verbatim) = (Some(verbatim.unwrap_or_else(|| answer.digest())), verbatim.is_some());
+        self.has_seen_plan = (answer.tag == Tag::Explain).then_some(());
     }
 
     /// Whether `answer` is the one that its client has been given.
     pub fn has_seen(&self, answer: &Answer) -> bool {
         let again = || if self.is_seen_verbatim { self.verbatim(answer) } else { Some(answer.digest()) };
-        self.seen.is_some() && self.seen == again()
+        // A plan goes by the site that makes it, and by what that has sampled.
+        let is_plan = self.has_seen_plan.is_some() && answer.tag == Tag::Explain;
+        self.seen.is_some() && (is_plan || self.seen == again())
     }
 
     fn verbatim(&self, answer: &Answer) -> Option<Digest> {

@@ -30,7 +30,9 @@ const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 /// The upper bound is at least this for each of the node's sessions that wait, so that together they leave the leader to others.
 const PAUSE_PER_WAITER: Duration = Duration::from_millis(2);
-const HOLDS_MAX: usize = 1024;
+const LOCKS_MAX: usize = 1024;
+/// Each time that a lock is taken again counts here.
+const HOLDS_MAX: usize = 65_536;
 
 /// Counts a node's sessions that are asking for a lock. Each has a clone meanwhile.
 #[derive(Clone, Default)]
@@ -366,13 +368,15 @@ impl<H: Host> Runner<H> {
         limit: TimeLimit,
         overlaps: &mut bool,
     ) -> Result<Option<Position>> {
-        if self.locks.holds.len() >= HOLDS_MAX {
-            let message = format!("a session may hold at most {HOLDS_MAX} advisory locks");
+        let held = self.locks.held().locks;
+        if self.locks.holds.len() >= HOLDS_MAX || held.len() >= LOCKS_MAX && !held.contains(&lock) {
+            let message =
+                format!("a session may hold at most {LOCKS_MAX} advisory locks, taken {HOLDS_MAX} times in all");
             return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
         }
         // Each try renews the locks that it has.
         self.locks.renewal = None;
-        self.watch.show_locks(self.locks.held().locks, waits.then_some(lock));
+        self.watch.show_locks(held, waits.then_some(lock));
         let (holder, mut now) = (*self.locks.holder.get_or_insert_with(|| self.host.random()), None);
         let (began, waiters, holds) = (self.host.now(), self.shared.waiters.clone(), !self.locks.holds.is_empty());
         loop {

@@ -66,3 +66,7 @@ pub fn too_complex() -> SqlError {
 pub fn unread_field() -> SqlError {
     unsupported("naming a field of a record that has no such row", "Test for the row in an IF of its own.")
 }
+
+pub fn forwarded_setval() -> SqlError {
+    unsupported("setval in a transaction that is forwarded to another site", "Call setval in a transaction of its own.")
+}

@@ -73,6 +73,7 @@ pub use dump::requests::{request_keys, request_of_key};
 pub use dump::{ConstraintParts, DUMP_EDITION, DumpedTypes, TableParts, a4fe59d, listed_columns, qualified_name};
 pub use engine::{Caller, Engine, FoundPlan};
 pub use error::Error;
+pub use error::forwarded_setval;
 pub use indexing::{ALL_ROWS, UnbuiltPart, UnfinishedIndexes, unbuilt_indexes, unfinished_indexes};
 pub use local_times::LocalTimes;
 #[cfg(debug_assertions)]

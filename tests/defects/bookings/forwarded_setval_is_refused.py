@@ -4,7 +4,7 @@ Class: promise
 Promise: docs/forwarding.md: "A statement, a function, `DO`, COPY and a block all work, with savepoints, sequences and
 RETURNING." "Sequences are drawn there too", at the client's site. "What is not forwarded" does not list `setval`.
 Cause: `setval` reads the counter of the client's site, which the owner does not hold.
-Right outcome: it commits, and the client's site goes on from that value.
+Right outcome: it would write at two sites, so it gets `0A000`, which says so, and has no effect. A block gets that at its COMMIT.
 """
 
 from defaults import attempt, cluster, connect, not_staged, sql, verdict
@@ -18,4 +18,7 @@ with cluster(TOML) as (_, sites):
     if (control := attempt(a, WRITE.format("A", 10))) != [(11,)]:
         not_staged(f"a local write gave {control}")
     forwarded, after = attempt(a, WRITE.format("B", 20)), sql(a, "SELECT nextval('numbers')")
-verdict((forwarded, after) != ([(21,)], [(22,)]), f"the forwarded write gave {forwarded}, and the next value was {after}")
+    block = [attempt(a, text) for text in ("BEGIN", *WRITE.format("B", 30).split(";"), "COMMIT")]
+    rows = sql(connect(sites["B"]), "SELECT id FROM slots WHERE port = 'B'")
+seen = (forwarded, after, next((code for code in block if isinstance(code, str)), None), rows)
+verdict(seen != ("0A000", [(12,)], "0A000", []), f"the forwarded write, the next value, a block and the rows: {seen}")

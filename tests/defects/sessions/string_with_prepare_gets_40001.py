@@ -13,6 +13,18 @@ from concurrent.futures import ThreadPoolExecutor
 from defaults import attempt, cluster, connect, not_staged, sql, verdict
 
 TAKE, PREPARE = "UPDATE sailings SET free = free - 1 RETURNING free", "PREPARE look AS SELECT free FROM sailings"
+# A statement is prepared unless one before it in its string fails.
+STRINGS = [
+    ("INSERT INTO sailings VALUES (1, 0); PREPARE one AS SELECT 1", "23505"),
+    ("EXECUTE one", "26000"),
+    ("INSERT INTO sailings VALUES (1, 0); PREPARE one AS SELECT * FROM missing", "23505"),
+    ("INSERT INTO sailings VALUES (2, 0); PREPARE one AS SELECT 1; INSERT INTO sailings VALUES (1, 0)", "23505"),
+    ("EXECUTE one", [(1,)]),
+    ("CREATE TABLE made AS SELECT 2 AS n; PREPARE two AS SELECT n FROM made; EXECUTE two", [(2,)]),
+    ("CREATE TEMP TABLE own AS SELECT 3 AS n; PREPARE three AS SELECT n FROM own; EXECUTE three", [(3,)]),
+    ("BEGIN; SAVEPOINT s; INSERT INTO sailings VALUES (1, 0); PREPARE four AS SELECT 4", "23505"),
+    ("ROLLBACK TO s; EXECUTE four", "26000"),
+]
 
 
 def errors(site, text):
@@ -31,6 +43,8 @@ with cluster("[sites]\nA = 1\n") as (_, sites):
     )
     control = errors(sites["A"], f"{PREPARE}; {TAKE}; EXECUTE look")
     seen = errors(sites["A"], f"{TAKE}; {PREPARE}; EXECUTE look")
+    a = connect(sites["A"])
+    unlike = [f"{text}: {answer}" for text, wanted in STRINGS if (answer := attempt(a, text)) != wanted]
 if control:
     not_staged(f"with the PREPARE first, the errors were {control}")
-verdict("40001" in seen, f"400 strings had the errors {seen}, and none with the PREPARE first")
+verdict(bool(seen or unlike), f"400 strings had the errors {seen}, and none with the PREPARE first. Unlike PostgreSQL: {unlike}")

@@ -13,7 +13,6 @@ use crate::parameters::SentParameters;
 use crate::protocol::reply::Formats;
 use crate::replies::Style;
 use crate::statements::{Kind, Prepared};
-use crate::transaction::Ending;
 use crate::{Host, errors};
 
 /// The text is cut into words on the session's thread, with no budget.
@@ -21,8 +20,7 @@ const PINNED_BYTES_MAX: usize = 64 << 10;
 
 impl<H: Host> Session<H> {
     pub(super) async fn prepare_named(&mut self, name: &str, oids: &[u32], query: &str) -> Result<()> {
-        // No rollback removes the statement, so it must not be made if an earlier one of its string fails.
-        self.execute_calls(Ending::StayOpen).await?;
+        // As with a Parse, the statement is taken back if an earlier one of its string turns out to fail.
         let (oids, kind) = self.prepare(query, oids.to_vec()).await?;
         let prepared = self.share(Prepared::new(oids, kind, query.len()));
         self.block.reserve(prepared.column_bytes())?;

@@ -161,7 +161,7 @@ impl Transaction {
         if let Some(call) = failed_call {
             let nesting = Some(Nesting { calls_undone: 1 });
             self.failed_calls.push(failed);
-            self.program.calls.push(Call { seen: Some(error_digest(error)), nesting, ..call });
+            self.program.calls.push(Call { seen: Some(error_digest(error)), has_seen_plan: None, nesting, ..call });
             self.answered += 1;
         }
     }

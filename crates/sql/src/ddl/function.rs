@@ -95,7 +95,11 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
             check_replacement(old, &function)?;
             super::extension::require_no_part(&old.signature(), catalog)?;
             if old.behaviour() != function.behaviour() || old.search_path != function.search_path {
-                require_in_no_index(old, &callers)?;
+                require_uncalled(old, &callers, |it| matches!(it, Holder::Index { .. }))?;
+            }
+            if old.is_immutable && !function.is_immutable {
+                // Such a column could not be made again from a backup.
+                require_uncalled(old, &callers, |it| matches!(it, Holder::Generation { .. }))?;
             }
             let Function { comment, grants, is_revoked_from_public, .. } = old.clone();
             has_grants = grants != Grants::default();
@@ -166,9 +170,11 @@ pub fn drop_all(
             Err(error) => excuse(if_exists && error.code == sqlstate::UNDEFINED_OBJECT, error, statement.notices)?,
         }
     }
-    removal
-        .carry_out(cascade, catalog, statement.notices)
-        .map(|()| if are_procedures == Some(true) { Tag::DropProcedure } else { Tag::DropFunction })
+    removal.carry_out(cascade, catalog, statement.notices).map(|()| match are_procedures {
+        Some(true) => Tag::DropProcedure,
+        Some(false) => Tag::DropFunction,
+        None => Tag::DropRoutine,
+    })
 }
 
 /// The function that `DROP FUNCTION` means, if there is one.
@@ -276,11 +282,10 @@ fn results(returns: Option<Type>, arguments: &[Argument]) -> Result<Vec<(Option<
 }
 
 /// The entries that it has given would no longer be found.
-fn require_in_no_index(function: &Function, callers: &Watch) -> Result {
+fn require_uncalled(function: &Function, callers: &Watch, counts: fn(&Holder) -> bool) -> Result {
     let call = Binding::Function(function.signature());
-    let index =
-        callers.0.iter().find(|(it, meaning)| matches!(it, Holder::Index { .. }) && meaning.bindings.contains(&call));
-    index.map_or(Ok(()), |(holder, _)| Err(holder.refusal("a function")))
+    let caller = callers.0.iter().find(|(it, meaning)| counts(it) && meaning.bindings.contains(&call));
+    caller.map_or(Ok(()), |(holder, _)| Err(holder.refusal("a function")))
 }
 
 fn check_replacement(old: &Function, new: &Function) -> Checked<()> {

@@ -17,7 +17,7 @@ use crate::plan::Expr;
 use crate::syntax::type_tree::TypeChange;
 use crate::syntax::{Word, words};
 
-/// Only by one of these can a function tell that a label has been added, or that a domain has other constraints.
+/// Only by one of these can a function tell that a label has been added, or that a domain has lost a constraint.
 const LISTING_OR_CATCHING: [&str; 4] = ["enum_first", "enum_last", "enum_range", "exception"];
 
 pub fn require_unaffected(stored: &StoredType, change: &TypeChange, catalog: &mut Catalog) -> Result {
@@ -28,12 +28,16 @@ pub fn require_unaffected(stored: &StoredType, change: &TypeChange, catalog: &mu
         }
         _ => false,
     };
+    // A row that fails the new constraint on its way into the index has an entry that can no longer be computed.
+    let constrains = matches!(change, TypeChange::AddCheck(_) | TypeChange::SetNotNull(true)) && !catalog.is_restoring;
     for table in catalog.tables()? {
         for index in table.indexes.iter().filter(|index| index.is_in_force() && index.has_texts()) {
             let mut is_affected =
                 matches!(change, TypeChange::Fields(_)) && needs_every_field(&table, index, stored, catalog)?;
+            is_affected |= constrains && names_type(&table, index, stored, catalog)?;
             for function in functions_of(&table, index, catalog)? {
-                is_affected |= (changes_values || lists_or_catches(&function)) && uses(&function, stored, catalog)?;
+                is_affected |=
+                    (changes_values || constrains || lists_or_catches(&function)) && uses(&function, stored, catalog)?;
             }
             if is_affected {
                 return Err(refusal(&table, index, "a change to a type"));
@@ -136,6 +140,18 @@ fn has_starred_row(text: &str) -> bool {
 
 fn refusal(table: &Table, index: &Index, what: &str) -> Error {
     Holder::Index { table: table.name.clone(), name: index.name.clone(), at: 0 }.refusal(what)
+}
+
+/// Whether its texts name the type, or one that has it inside.
+fn names_type(table: &Table, index: &Index, stored: &StoredType, catalog: &mut Catalog) -> Result<bool> {
+    let (row, mut named) = (Setting::Row(table.clone().into()), Vec::new());
+    for source in index.texts() {
+        let bindings = meaning(source, &row, Some(IndexForm::SEARCH_PATH), catalog.access)?.bindings;
+        named.extend(bindings.into_iter().filter_map(|it| if let Binding::Type(oid) = it { Some(oid) } else { None }));
+    }
+    let has_it =
+        |it: &StoredType| it.oid() == stored.oid() || it.parts().into_iter().any(|part| uses_type(part, stored.oid()));
+    Ok(!named.is_empty() && catalog.stored_types()?.iter().any(|it| named.contains(&it.oid()) && has_it(it)))
 }
 
 /// Whether it has `IS NOT NULL` on a value of the type, which no stored value passes once there is a new field.

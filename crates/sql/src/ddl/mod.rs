@@ -78,7 +78,7 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
         if written.may_skip_what_is_missing() {
             catalog.require_newest()?;
         }
-        let tag = carry_out(written, statement, catalog)?;
+        let tag = carry_out(written, statement, catalog)?.in_format(catalog.access.format());
         if catalog.has_written.0 { Err(temporary::refusal().into()) } else { Ok(tag) }
     };
     match written {

@@ -234,6 +234,10 @@ impl<'run> Machine<'run> {
             let message = format!("setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})");
             return Err(fail(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
         }
+        // The counter is the client's site's, which only that site may write.
+        if self.access.client_site() != self.access.site() {
+            return Err(crate::forwarded_setval().into());
+        }
         crate::ddl::require_forward(sequence, counter, &mut Catalog::new(self.access))?;
         if let Some(draws) = self.draws.as_mut() {
             draws.check_not_overtaken(sequence, counter, self.access)?;

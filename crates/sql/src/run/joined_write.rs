@@ -1,5 +1,5 @@
 //! Runs `UPDATE ... FROM` and `DELETE ... USING`. A row that matches more than once is written once, from its first
-//! match. Unless the statement goes row by row, the join is read to its end before anything is written.
+//! match that no trigger turns down. Unless the statement goes row by row, the join is read to its end before anything is written.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +22,7 @@ impl<'run> Machine<'run> {
     pub fn joined_write(&mut self, write: &Write, joined: &JoinedWrite, sink: Sink<'_, 'run>) -> Result<u64> {
         let (mut keys, mut seen) = (Vec::new(), BTreeSet::new());
         let (mut rows, mut held) = (Buffer::new(self.memory), Held::new(self.memory));
-        let (mut postponed, mut turned_down) = (self.nothing_postponed(&joined.slots), 0);
+        let mut postponed = self.nothing_postponed(&joined.slots);
         let read = self.join(&joined.inputs, ALL, &mut |machine| {
             let key = machine.encode_key(write)?;
             if write.skips_written && machine.snapshots.hides_own_write_of(&key) || !seen.insert(key.clone()) {
@@ -32,8 +32,9 @@ impl<'run> Machine<'run> {
             if write.row_by_row {
                 // The join may still be matching the old row against others.
                 let mut old: Values = machine.slots[machine.frame + write.row..][..=write.table.columns.len()].into();
-                turned_down +=
-                    u64::from(!machine.write_at_once(write, joined.change.as_ref(), &key, &mut postponed, sink)?);
+                if !machine.write_at_once(write, joined.change.as_ref(), &key, &mut postponed, sink)? {
+                    seen.remove(&key);
+                }
                 machine.set_row(write.row, &mut old);
                 return Ok(());
             }
@@ -47,7 +48,7 @@ impl<'run> Machine<'run> {
             Some(change) => self.update_matches(write, joined, change, &matches, sink)?,
             None => self.delete_matches(write, joined, &matches, sink)?,
         }
-        Ok(seen.len() as u64 - turned_down)
+        Ok(seen.len() as u64)
     }
 
     /// A join that lacks rows of the `table` which it is to write could not have written them either.

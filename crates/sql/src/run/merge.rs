@@ -41,7 +41,10 @@ impl<'run> Machine<'run> {
             }
             // The join may still be matching the old row against others.
             let mut old: Values = machine.slots[machine.frame + write.row..][..=write.table.columns.len()].into();
-            count += u64::from(machine.write_at_once(write, write.kind.change(), &key, &mut postponed, sink)?);
+            match machine.write_at_once(write, write.kind.change(), &key, &mut postponed, sink)? {
+                true => count += 1,
+                false => _ = changed.remove(&key),
+            }
             machine.set_row(write.row, &mut old);
             Ok(())
         };

@@ -151,7 +151,7 @@ fn nothing_is_forwarded_without_the_owners_word_nor_for_two_sites_nor_to_change_
     for (first, second) in [(theirs, ours), (ours, theirs), (theirs, "SELECT setval('customers_id_seq', 2000000000)")] {
         let replies = wire.query(&format!("{first}; {second}")).replies();
         assert!(
-            replies.ends_with("!42501; idle") || replies.ends_with("!55T03; idle") && second.contains("setval"),
+            replies.ends_with("!42501; idle") || replies.ends_with("!0A000; idle") && second.contains("setval"),
             "{replies}"
         );
         assert!(second.contains("setval") || wire.error[&'H'].contains("examples/transhipment"), "{:?}", wire.error);
