@@ -189,9 +189,9 @@ impl<H: Host> Session<H> {
         heard.has_more
     }
 
-    /// Waits for the client's next message, and passes notifications on meanwhile.
+    /// Waits for more from the client, or for notifications to pass on. Either way its next message may have been read by then.
     pub(super) async fn listen_at_rest(&mut self) -> Result<(), Hangup> {
-        while let Some(listener) = &mut self.listening.listener
+        if let Some(listener) = &mut self.listening.listener
             && !self.runner.host.receive_or_hear(poll_fn(|context| listener.poll_news(context))).await?
         {
             self.pass_notifications_on(false).await?;
