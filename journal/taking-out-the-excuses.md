@@ -40,7 +40,7 @@ No lost write and no wrong answer. These happen with no fault, and are now named
 
 The last two showed only in 6 of 400 further seeds, after the first 240 had passed.
 
-One failure was the check's own error, and explains the seeds in which "a log entry passes its bound". A change of the schema is not cut into pieces, and one entry both decided and sent it: 2,463 and 2,020 bytes, with a seed's bound of 5,260 for all. An entry with a table's definition may now be 6,000 bytes larger.
+One failure was the check's own error, and explains the seeds in which "a log entry passes its bound". A change of the schema is not cut into pieces, and one entry both decided and sent it: 2,463 and 2,020 bytes, with a seed's bound of 5,260 for all. The events of such a change no longer count against the bound. We first allowed a flat 6,000 bytes for them, which an independent reader found too wide.
 
 Another explains the "doubtful `55000`" of a unique index. In `--calm` seed 3100000187 other clients dropped its table three times, but only two of the provisional indexes had reached a disk, where the check counted them. It now counts the table's drops too.
 
@@ -48,4 +48,5 @@ Another explains the "doubtful `55000`" of a unique index. In `--calm` seed 3100
 
 - The replay test passes "holds no copy" for any first attempt with an id, since it does not record whether `tidemark.at` was set.
 - No planted mistake shows the new checks of deletions at work. That of refusals has one, and `verify` has planted records.
+- Beside `apply`, `verify` passes a forwarded write's "one transaction may not write rows at ..." while its owner may lack a copy that it reads. One run had it once: the write was tried at a third site, which held all the copies. `55T03` would be the truer code.
 - A lag is excused by the worst clock's error.

@@ -2,6 +2,9 @@
 
 This is the place for what has been seen or suspected, and has no script yet. The open bugs that have one are in the [README](../README.md#known-issues) and [the manual](../docs/known-issues.md).
 
+- A forwarded block that only locks a row can get `40001` "lost a lock" with no rival, if another did so a few milliseconds before at another node: 3 of 12 back to back. By reading, its lock dates from its own node's view, which is before the owner's commit of the other. `d35c3701` did not check such locks.
+- `retire --lost` once said six times that a site had no leader while it led. It did not repeat, and no log is left.
+- Under `await_standby`, an heir with no standby answered repeats with `40003`, and named itself as lacking the write. A group's block that is repeated at a site outside the group gets `40003`, not `55T05`.
 - **`simulate --sql --seed 3258` at `03f6e0a8`, and `--mixed --seed 1145` at `4ad443d1`: a block keeps losing.** The first is taken for [a cause that is fixed](bugs/second_try_loses_before_its_commit.md), but that seed was not run with the fix. The second was not traced.
 - The long form of the simulator's test of overload fails [seed 105 of 120](one-door.md#what-the-simulator-asserts).
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.

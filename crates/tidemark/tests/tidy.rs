@@ -46,7 +46,7 @@ fn the_layers_stay_apart() {
         ("executor", &["base", "value", "sql"]),
         ("session", &["base", "value", "sql", "executor", "core"]),
         ("front", &["base", "value", "sql", "executor", "core", "session"]),
-        ("simulator", &["base", "value", "sql", "executor", "core", "session", "plan", "consensus"]),
+        ("simulator", &["base", "value", "sql", "executor", "core", "session", "plan", "consensus", "wire"]),
         ("harness", &[]),
         ("bench", &["harness"]),
         ("verify", &["harness"]),

@@ -1,18 +1,15 @@
 //! No log entry is large. Every stream record is made from an entry, and every packet and reseed chunk ends up in one at
 //! its holder, so this bounds those too.
 
-use tidemark_base::NodeId;
+use tidemark_base::{Fragment, NodeId, encoding};
 use tidemark_core::{LogWrite, Sizes};
+use tidemark_wire::event::Event;
 
 use super::{Violation, ensure};
 use crate::simulation::Simulation;
 
 /// For the small events that come many at once, such as refusals, and the lifts of their fences.
 const SLACK_BYTES: usize = 3000;
-/// A change of the schema is not cut into pieces, and one entry may both decide and send it. SQL clients make none over this.
-const SCHEMA_CHANGE_BYTES: usize = 3000;
-/// How the key of a table's row in the catalog begins.
-const TABLE_ROW: &[u8] = b"\0\0\0\0\0\0\0\0t";
 
 impl Simulation {
     pub(crate) fn check_entry_sizes(&self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
@@ -22,9 +19,8 @@ impl Simulation {
         let bytes_max = 2 * entry_bytes + packet_bytes + piece_bytes + SLACK_BYTES;
         for entry in &write.entries {
             let bytes = entry.data.len();
-            let changes_schema = || self.mix.has_sql && entry.data.windows(TABLE_ROW.len()).any(|it| it == TABLE_ROW);
             ensure!(
-                bytes <= bytes_max || bytes <= bytes_max + 2 * SCHEMA_CHANGE_BYTES && changes_schema(),
+                bytes <= bytes_max || bytes <= bytes_max + schema_change_bytes(&entry.data),
                 Size,
                 "{} logged {:?}, of {bytes} bytes",
                 self.name(node),
@@ -33,4 +29,14 @@ impl Simulation {
         }
         Ok(())
     }
+}
+
+/// A change of the schema is not cut into pieces, and one entry may both decide and send it.
+fn schema_change_bytes(entry: &[u8]) -> usize {
+    // The first byte is the entry's format.
+    let events: Vec<Event> = encoding::decode(&entry[1..]).expect("the leader has just encoded it");
+    let writes_catalog =
+        |it: &Event| it.updates().flat_map(|it| it.writes.iter()).any(|it| Fragment::of(&it.key).is_catalog());
+    let changes = events.iter().filter(|it| matches!(it, Event::Schema(_)) || writes_catalog(it));
+    changes.map(|it| encoding::encode(it).len()).sum()
 }

@@ -2,7 +2,7 @@
 //! and all that were tried from then until it ended.
 
 use super::history::History;
-use crate::record::{Attempt, Fragment, MILLISECOND, Plan, Record, SiteIndex, Time};
+use crate::record::{Attempt, Fragment, MILLISECOND, Outcome, Plan, Record, SiteIndex, Time};
 
 /// A change has settled once each site's log has it. A follower answers reads under the older plan until it hears so.
 const FOLLOWER_NOTICE: Time = 500 * MILLISECOND;
@@ -31,8 +31,8 @@ pub fn needed_to_write<'a>(
 /// Whether the attempt was refused for a copy that the site where it runs lacks, under some plan that it may have run under.
 pub fn is_for_missing_copy(history: &History, attempt: &Attempt) -> bool {
     // A forwarded write is then tried at a site that has all the copies, and may not write there.
-    let code = attempt.outcome.code();
-    let fits = code == Some("55T03") || code == Some("42501") && attempt.request.forwarded_to.is_some();
+    let has_strayed = matches!(&attempt.outcome, Outcome::Refused { message, .. } if message.contains("one transaction may not write"));
+    let fits = attempt.outcome.code() == Some("55T03") || has_strayed && attempt.request.forwarded_to.is_some();
     let sites = [history.site_of(attempt.node), history.writer_of(attempt)];
     fits && sites.into_iter().any(|site| may_lack_copy_at(history, attempt, site))
 }
