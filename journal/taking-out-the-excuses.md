@@ -37,8 +37,9 @@ No lost write and no wrong answer. These happen with no fault, and are now named
 - **Slow clients' retries can stall a healthy site.** In `--calm` seed 50, leases of 300 ms at two sites kept a third's clock standing for over 500 ms, so a reader went back with its WARNING.
 - A repeat of a forwarded request gets `40003` in place of a refusal: while its owner's rows change hands, or at its own timeout or cancel.
 - A COMMIT that a closing port has forwarded gets `40003` if that port is removed meanwhile.
+- A write gets `55T01` when its peer begins a reseed. With no fault that takes a seed which keeps only a few hundred bytes of a stream (seed 838).
 
-The last two showed only in 6 of 400 further seeds, after the first 240 had passed.
+The two with `40003` showed only in 6 of 400 further seeds, after the first 240 had passed.
 
 One failure was the check's own error, and explains the seeds in which "a log entry passes its bound". A change of the schema is not cut into pieces, and one entry both decided and sent it: 2,463 and 2,020 bytes, with a seed's bound of 5,260 for all. The events of such a change no longer count against the bound. We first allowed a flat 6,000 bytes for them, which an independent reader found too wide.
 

@@ -452,6 +452,9 @@ impl Simulation {
             if status.role == Role::Leader {
                 self.machine_mut(node).led_until = until;
             }
+            if self.has_overrun_short_stream(&status) {
+                self.history.troubles.note(self.now);
+            }
             self.members.check_status(node, &status)?;
             self.check_for_false_alarms(&status)?;
             self.check_format(&status)?;

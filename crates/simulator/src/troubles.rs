@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tidemark_core::{Status, Tuning};
+
 use crate::machine::Machine;
 use crate::simulation::{Simulation, WATCH_INTERVAL};
 
@@ -29,6 +31,12 @@ impl Troubles {
 }
 
 impl Simulation {
+    /// Some seeds keep so little of a stream that a healthy holder falls off it. Its reseed gives up fences, as after an outage.
+    pub(crate) fn has_overrun_short_stream(&self, status: &Status) -> bool {
+        self.mix.tuning.sizes.stream_bytes_max < Tuning::default().sizes.stream_bytes_max
+            && status.leading.streams.iter().any(|stream| stream.reseeding)
+    }
+
     pub(crate) fn look_for_trouble(&mut self) {
         let is_troubled =
             |it: &Machine| it.process.is_none() || it.was_slow_until > self.now || it.disk.is_full || it.is_at_fault();

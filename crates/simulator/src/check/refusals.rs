@@ -66,7 +66,13 @@ impl Simulation {
         let blames_fault =
             matches!(outcome, Outcome::Unknown | Outcome::Refused(Refusal::Unreachable(_) | Refusal::SitesAway(_)));
         ensure!(
-            !blames_fault || [&self.history.troubles, &self.history.changes].iter().any(|it| it.touch(began..self.now)),
+            !blames_fault
+                || [&self.history.troubles, &self.history.changes].iter().any(|it| it.touch(began..self.now))
+                || self
+                    .nodes()
+                    .into_iter()
+                    .filter_map(|it| self.status(it))
+                    .any(|it| self.has_overrun_short_stream(&it)),
             Availability,
             "T{id} ended with {outcome:?}, with no fault near it"
         );
