@@ -45,3 +45,30 @@ The scripts of these seeds show no such difference on today's program. The gramm
 
 A few of those failures were the tests' own mistakes, which have been mended. With renames, the subscriber of `d35c3701` stops in 9 episodes of 12, since that release sent today's names.
 `ways` found none of the known bugs of forwarding, counters or request ids: nearly all of those need a rival or a fault.
+
+## The long form
+
+In 19 minutes on four crowded cores, on builds from just before and at `693cbbeb`, **137,846 new statements agreed with PostgreSQL**. The aim was 200,000.
+That leaves out 207,537 queries of audits, the comparisons of rows, and 2,813 transactions that were refused, beside 45,083 that committed.
+
+| test | episodes | statements | episodes that failed |
+| --- | --- | --- | --- |
+| `ways` | 146 | 85,696 | 10 |
+| `migrations` | 108 | 47,269 | 9 |
+| `exits`, with 60 ways out | 8 | 2,524 | 1 |
+| `exits --faults`, with 58 ways out and 32 nodes killed | 7 | 2,357 | 0 |
+
+| of those 20 | were |
+| --- | --- |
+| 11 | Open defects: `notice_and_check_name_differ`, `domains_errors_can_be_missing` and `corners_get_other_errors`. |
+| 1 | A COMMIT that waited for 100 s, and [has not come back](unsettled.md). |
+| 2 | The tests' own mistakes, now mended. In one PostgreSQL itself stored wrong values: a function that a rewrite calls reads old rows as if they had the new type. |
+| 3 | Cases that the excuses still lack: a constant in an index, a collation that PostgreSQL cannot choose, and a string with `PREPARE` at a port with no copy. |
+| 3 | Errors where PostgreSQL has none, which were not traced: two calls of functions whose tables had gone, and a counter that names a missing column. |
+
+No stored row was wrong, no index differed from its table, and no way out gave other rows. Shorter runs before that found
+[a record that its query's domains judged](bugs/record_is_judged_by_domains_of_its_query.md), [a stale `FOUND`](bugs/failed_strict_into_leaves_found_stale.md), and refusals of forwarded `EXPLAIN` and `setval`.
+
+The four quick forms take about three minutes of CPU in all.
+
+About one new episode in forty still fails for a reason that has no name. CI's seeds are fixed, but a change to the grammar or to what is refused draws other episodes.

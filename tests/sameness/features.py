@@ -29,9 +29,7 @@ BY_TEXT = {
     "Statement::Schema": "^CREATE TABLE",
 }
 DRAFTS_MAX = 50_000
-RULES = (
-    "statement query session_statement do change_table create_index create_object change_object change_own_type access".split()
-)
+RULES = "statement query session_statement do change_table change_drawing_table create_index create_object change_object change_own_type access".split()
 ELSEWHERE = {
     "Command::Rollback": "it ends every block that fails",
     "Command::SetSnapshot": "the subscriber of `exits` sends it",
