@@ -1,5 +1,6 @@
 """What the tests must draw, by the parser's own trees and the manual's own tables."""
 
+import itertools
 import re
 from pathlib import Path
 
@@ -107,8 +108,7 @@ def tour(author):
                 if author.succeeds(transaction.statements):
                     yield author.send_anyhow(transaction, "A")
 
-    yield from author.furnish(20)
-    for transaction in drafts():
+    for transaction in (it for it in itertools.chain(author.furnish(20), drafts()) if it.statements):
         found, commits = news(transaction), twins.counts["transactions that committed"]
         yield transaction
         if twins.counts["transactions that committed"] > commits and not any(it.code for _, it in twins.answered):
