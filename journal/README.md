@@ -183,6 +183,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Where the time goes](where-the-time-goes.md) at full size, and [the same cluster pushed to its limits](pushed-to-the-limits.md)
 - [Three builds on the same machines](builds-on-the-same-machines.md), and a first history recorded among 100 ports
 - [The full size again](full-size-again.md), with a history recorded beside the faults, and [with request ids](full-size-with-ids.md)
+- [The operator's jobs at full size](the-operators-jobs-at-full-size.md)
 - [Past runs of the freight workload](past-runs.md), and [those on 42 machines](past-runs-at-scale.md)
 - [Counting stale plans and local writes](counting-stale-plans.md)
 - [600 million records on separate machines](full-scale.md)
