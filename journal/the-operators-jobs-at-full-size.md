@@ -47,7 +47,7 @@ Three of the other 4,355 answered ones were lost, all from the last 41 ms. At th
 | Peak, with no job | 20% | 5% | 3%; 4% | 5% | 1% | 63% |
 | Peak, with most jobs at once | 26% | 4% | 2%; 3% | 5% | 2% | 59% |
 
-So the machines mostly waited, and the slow jobs wait for the leaders' threads. With no job, those of the four busiest ports ran for 70% of the time, and the smallest port's for 51%. We computed no limit for each job.
+So most cores were idle, but not the leaders' threads. With no job, those of the four busiest ports ran for 70% of the time, and the smallest port's for 51%. We computed no limit for each job.
 
 ## The history
 
@@ -55,7 +55,7 @@ It has 124,449 attempts on the lists, 66,070 on tags and 32,754 on counters. **T
 With only the first minute called calm there were 7. The three that it explained were `55T02`, before any job or fault. The invariants held afterwards, and none of 190,927 sampled bookings used a stale plan.
 In a copy of the record we took one answered append out of every read, and the judge reported a transaction that had missed it.
 
-`verify` did not finish its last reads at ESVLC, since it waits for every index, and ours was being built there. That left three promises `untested`, and is one of the anomalies.
+`verify` did not finish its last reads at ESVLC, since it waits for every index, and ours was being built there. That left three promises `untested`.
 We read that port's feeds of tags and counters two minutes later, added them to the record, and marked it complete. The figures above are of that record.
 
 ## What broke
@@ -65,7 +65,7 @@ We read that port's feeds of tags and counters two minutes later, added them to 
 | **A port at its limit does far less than its best, and bookings bear it.** | CNSHA committed 2,100 to 2,200 writes a second at the start of both windows. Later it committed 1,300 with no job running there, and 1,140 beside `check`, and refused 74% and more of its bookings with `53T01`. A new leader did not cure it. A pause in the load did, for under a minute. | Not found. Its thread ran 87% of the time, over half of that in transactions, with the same profile as SGSIN's, which kept up. |
 | **A busy port starves its fill.** | 2,500 rows a second, against a pace of 30,000 | By reading: `Fills::poll` takes one step of 256 rows, and none while the scheduler has work. |
 | **An index or a foreign key can go at 256 rows to a round trip.** | 410 to 430 rows a second on tables that bookings do not write, and 4,200 on `bookings` at the port that had 430 | By reading: a busy site takes small steps, also where each waits for the clock. A foreign key's steps have since become four times as large. |
-| **A small index waits for a large one.** | One on another table built no row for 200 s, until the large one was dropped. | `build_indexes` lets only validations take turns. |
+| **A small index waits for a large one.** | One on another table built no row for 200 s, until the large one was dropped. | `build_indexes` lets only validations take turns. `small_index_waits_behind_large_one` shows it. |
 | **`check` begins again** when all of a port's nodes restart, and during a retirement. | NLRTM went from 44 million to 0. A second `check` went back to 0 twice during `retire`, and had not ended when we stopped. | Not looked for. |
 | `verify --beside` waits for indexes that are not its own. | See above. | `read_everything` asks for all of `tidemark.indexes`. |
 | `verify --judge` panics on a row whose list is empty. | Seen in a rehearsal, with a planted error. | `judge/lists.rs` takes its first item. |
