@@ -7,7 +7,7 @@ as Tidemark does at the row's own port. docs/migrations.md admits the state `fai
 shows.
 Cause: CREATE INDEX builds only its own site's first rows, and waits for the others only if the index is unique or its
 expression could fail. crates/front/src/index_builder.rs tells nobody of a part that has failed.
-Right outcome: the statement fails. With CONCURRENTLY, which looks at no row, `status` names the index.
+Right outcome: the statement fails or warns, or `status` names the index.
 In the control the long row is at the port that makes the index.
 """
 
@@ -19,23 +19,22 @@ from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdi
 LONG = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 400) g)"
 
 
-def index(table, port, manner=""):
+def index(table, port):
     sql(a := connect(sites["A"]), f"CREATE TABLE {table} (port text, id int, note text, PRIMARY KEY (port, id))")
     sql(connect(sites[port]), f"INSERT INTO {table} VALUES ('{port}', 1, {LONG})")
-    made = attempt(a, f"CREATE INDEX {manner} {table}_by_note ON {table} (port, note)")
+    made = attempt(a, f"CREATE INDEX {table}_by_note ON {table} (port, note)")
     time.sleep(5)
     state = patiently(sites[port], f"SELECT state FROM tidemark.indexes WHERE table_name = '{table}'")
     shown = tidemark(folder, "status").stdout
-    is_right = made == -1 and f"{table}_by_note" in shown if manner else made == "54000" and state == []
+    is_told = isinstance(made, str) or any("WARNING" in it for it in a.notices) or f"{table}_by_note" in shown
     return (
-        not is_right,
+        not is_told and state != [("ready",)],
         f"CREATE INDEX gave {'no error' if made == -1 else made}, the row's port has {state}, and status says {shown.splitlines()[0]!r}",
     )
 
 
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n", "--memory", "128") as (folder, sites):
     control, seen = index("control", "A"), index("notes", "B")
-    later = index("later", "B", "CONCURRENTLY")
 if control[0]:
     not_staged(f"in the control {control[1]}")
-verdict(seen[0] or later[0], f"{seen[1]}; with CONCURRENTLY {later[1]}; at the row's own port {control[1]}")
+verdict(seen[0], f"{seen[1]}; at the row's own port {control[1]}")

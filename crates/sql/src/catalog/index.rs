@@ -10,7 +10,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Span, TableId};
 use tidemark_value::Zone;
-use tidemark_value::{Modifier, SqlError, Type, Value, key};
+use tidemark_value::{SqlError, Type, Value, key};
 
 use super::layout::KEY_BYTES_MAX;
 use super::{ForeignKey, IndexExpression, IndexForm, Table, TableColumn};
@@ -117,9 +117,6 @@ pub struct RowRule {
     /// With `kept_columns`, only a row that has a child under this key must keep them. Without, every row must have its parent. From format 13 on.
     #[n(7)]
     pub reference: Option<Box<TriedReference>>,
-    /// If set, the rule is that the validation's own entries fit, and only so many of an owner's rows are tried. From format 13 on.
-    #[n(8)]
-    pub fitted_rows: Option<u64>,
 }
 
 /// A foreign key that is being validated.
@@ -153,7 +150,6 @@ impl RowRule {
             time_zone: None,
             mended_owners: None,
             reference: None,
-            fitted_rows: None,
         }
     }
 
@@ -289,20 +285,6 @@ impl Index {
         Vec::from_iter(columns.iter().map(name)).join(", ")
     }
 
-    /// Whether its entries have a value of unbounded size, apart from those of the table's key.
-    pub fn may_be_too_long(&self, table: &Table) -> bool {
-        self.key.iter().filter(|at| !table.key.contains(at)).any(|&at| {
-            let column = || (table.columns[at].of, table.columns[at].modifier.plain());
-            match self.expression(at).map_or_else(column, |it| (it.of, Modifier::None)) {
-                (Type::Varchar | Type::Bpchar, Modifier::Length(length)) => 4 * length as usize > KEY_BYTES_MAX / 2,
-                (of, _) => {
-                    matches!(of, Type::Text | Type::Varchar | Type::Bpchar | Type::Bytea | Type::Jsonb)
-                        || of.element().is_some()
-                }
-            }
-        })
-    }
-
     /// Why an entry that does not fit is refused.
     pub fn refusal(&self, entry: &IndexEntry) -> SqlError {
         entry.error.as_deref().cloned().unwrap_or_else(|| self.too_long())
@@ -332,10 +314,6 @@ impl Index {
 impl IndexEntry {
     pub fn fits(&self) -> bool {
         self.key.len() <= KEY_BYTES_MAX && self.error.is_none()
-    }
-
-    pub fn is_too_long(&self) -> bool {
-        self.key.len() > KEY_BYTES_MAX
     }
 
     /// Stands for an entry that does not fit. It is still too long, but takes little memory.

@@ -308,6 +308,12 @@ impl<'run> Catalog<'run> {
         self.access.has_written(&key(INDEX, &index.name))
     }
 
+    /// Whether this transaction has made or changed a sequence or a type. Answers can show the id of either.
+    pub fn has_written_sequence_or_type(&self) -> bool {
+        let kinds = [SEQUENCE, TYPE].map(|kind| Fragment::SCHEMA.key(&[kind]));
+        self.access.keys_written(Fragment::SCHEMA).iter().any(|key| kinds.iter().any(|kind| key.starts_with(kind)))
+    }
+
     pub fn free_name(&mut self, index: &Index) -> Result<(), Stop> {
         self.access.delete(key(INDEX, &index.name))
     }

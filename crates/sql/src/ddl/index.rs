@@ -1,22 +1,19 @@
 //! `CREATE INDEX` and `DROP INDEX`. [`crate::indexing`] tells how the entries come to be there.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Format, Fragment, OwnerId, TableId};
+use tidemark_base::{Access, Fragment, OwnerId, TableId};
 use tidemark_value::Value;
 
 use super::index_form::{self, Shape};
-use super::{Statement, already_exists, made_up_name, proof, unique};
-use crate::catalog::{Catalog, ColumnStyle, Index, IndexEntry, IndexForm, RowRule, Table, name_beside, own_name};
+use super::{Statement, already_exists, made_up_name, unique};
+use crate::catalog::{Catalog, ColumnStyle, Index, IndexEntry, Table, name_beside, own_name};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
 use crate::run::{describe_entry, index_entry};
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
-use crate::validation::{Validation, duplicated};
+use crate::validation::duplicated;
 
 const INDEXES_MAX: usize = 64;
-/// How much of each owner's rows is tried before an index is made whose entries may be too long. That takes a moment at any load.
-const FITTED_ROWS: u64 = 16_384;
-const FITTED_BYTES: usize = 8 << 20;
 
 pub fn create(
     mut table: Table,
@@ -38,7 +35,6 @@ pub fn create(
             try_own_writes(&table, catalog.access)?;
             if !concurrently {
                 look_at_first_rows(&table, catalog.access)?;
-                fit_first_rows(&mut table, statement, catalog)?;
             }
         }
     } else {
@@ -113,39 +109,6 @@ fn look_at_first_rows(table: &Table, access: &mut dyn Access) -> Result {
         rows += 1;
         entry.filter(|it| !it.fits()).map_or(Ok(rows < PAGE_ROWS), |it| Err(index.refusal(&it).into()))
     })
-}
-
-/// Fails if one of any owner's first rows is too long for the last index of `table`. No statement waits for the later ones.
-fn fit_first_rows(table: &mut Table, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    let index = table.indexes.last().expect("it was just added").clone();
-    let is_due = catalog.access.format() >= Format::THIRTEEN && !catalog.is_restoring && !table.id.is_temporary();
-    if !is_due || !index.may_be_too_long(table) {
-        return Ok(());
-    }
-    let (placement, site) = (catalog.access.placement(), catalog.access.site());
-    let owners = table.owners(placement);
-    if owners.iter().all(|&owner| placement.writers(owner) == [site]) {
-        return owners.into_iter().try_for_each(|owner| {
-            let (mut rows, mut bytes) = (0, 0);
-            indexing::entries_by_scan(table, &index, owner, catalog.access, |entry, row, _| {
-                (rows, bytes) = (rows + 1, bytes + row.iter().map(Value::own_bytes).sum::<usize>());
-                let goes_on = rows < FITTED_ROWS && bytes < FITTED_BYTES;
-                if entry.is_some_and(|it| it.is_too_long()) { Err(index.too_long().into()) } else { Ok(goes_on) }
-            })
-        });
-    }
-    let names = RowRule::new(table, "true");
-    let validation = Validation {
-        columns: index.columns.clone(),
-        form: index.form.clone().map(|it| Box::new(IndexForm { written_for: Some(names.clone()), ..*it })),
-        changed: proof::changed_owners(table, catalog),
-        rule: Some((RowRule { fitted_rows: Some(FITTED_ROWS), ..names }, index.too_long())),
-        ..Validation::new(table, statement.context, site)
-    };
-    if index_form::needs_own_changes(table, &index, catalog.access)? || validation.is_outdated(catalog.access)? {
-        return Ok(());
-    }
-    proof::conclude_or_await(table, validation, &[], statement, catalog)
 }
 
 /// Adds an index with no entries to `table`, which the caller must then write.

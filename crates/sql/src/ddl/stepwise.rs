@@ -81,6 +81,10 @@ pub fn prove(
     if !is_begun(table, &validation)
         && !rule.reference.zip(keeping.as_ref()).is_some_and(|it| is_begun(&it.0.parent, it.1))
     {
+        // A validation takes the next id, so the transaction would resume with other ids than it may have shown.
+        if on_trial.is_none() && catalog.has_written_sequence_or_type() {
+            return Ok(false);
+        }
         let Some(sample) = sample_if_large(table, catalog)? else { return Ok(false) };
         try_rows(table, rule, sample, statement, catalog)?;
     }

@@ -11,7 +11,7 @@ use tidemark_value::{SqlError, Value};
 
 use super::references::{Note, Written};
 use super::{Machine, bare_plan, index_entry};
-use crate::catalog::{Catalog, ForeignKey, Index, IndexEntry, RowRule, Table, TriedReference, null_test, quoted};
+use crate::catalog::{Catalog, ForeignKey, Index, RowRule, Table, TriedReference, null_test, quoted};
 use crate::compile::{CompiledRule, compile_rule};
 use crate::ddl::domain::proved_conditions;
 use crate::error::{Checked, Error, Result};
@@ -45,9 +45,9 @@ impl Machine<'_> {
         for (at, (expr, trial)) in write.checks.iter().skip(table.checks.len()).zip(&table.rules_on_trial).enumerate() {
             let Some(rule) = &trial.rule else { continue };
             let mut obeys = Error::apart(rule.zone()?.apply(|| self.truth(expr)))?.is_ok_and(|it| it != Some(false));
-            if trial.has_texts() || rule.fitted_rows.is_some() {
+            if trial.has_texts() {
                 let row = &self.slots[self.frame + write.row..];
-                obeys &= judge_entry(rule, index_entry(table, trial, owner, row, self.access)?) == Ok(true);
+                obeys &= index_entry(table, trial, owner, row, self.access)?.is_none();
             }
             if let Some(tried) = rule.reference.as_deref().filter(|it| it.keeper.is_some()) {
                 obeys &= Error::apart(rule.zone()?.apply(|| self.try_child((write, at), tried, old, key)))?.is_ok();
@@ -249,8 +249,9 @@ impl Machine<'_> {
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
                 let mut outcome = zone.apply(|| machine.obeys(&compiled, table, &key, &stored))?;
                 let row = &machine.slots[compiled.row..];
-                if trial.has_texts() || rule.fitted_rows.is_some() {
-                    outcome = judge_entry(rule, index_entry(table, trial, owner, row, machine.access)?);
+                if trial.has_texts() {
+                    let entry = index_entry(table, trial, owner, row, machine.access)?;
+                    outcome = entry.map_or(Ok(true), |entry| entry.error.map_or(Ok(false), |error| Err(*error)));
                 } else if let Some(Some(reference)) = &reference {
                     let values = zone.apply(|| reference.child_values(row))?;
                     outcome = machine.orphans_error(reference, owner, values, &mut found)?.map_or(Ok(true), Err);
@@ -267,9 +268,6 @@ impl Machine<'_> {
                 bytes += key.len();
                 validation::note_suspected_row(trial, &key, machine.access)?;
             }
-            if rule.fitted_rows.is_some_and(|rows| progress.rows >= rows || bytes >= STEP_BYTES) {
-                progress.stage = Stage::Built;
-            }
             if progress.stage != Stage::Building || bytes >= STEP_BYTES {
                 break;
             }
@@ -281,15 +279,6 @@ impl Machine<'_> {
             validation::give_verdict(trial, owner, progress, machine.access)?;
         }
         indexing::save(trial, owner, progress, machine.access)
-    }
-}
-
-/// Whether a row obeys a `rule` that goes by the row's entry in its validation.
-fn judge_entry(rule: &RowRule, entry: Option<IndexEntry>) -> Checked<bool> {
-    match entry {
-        None => Ok(true),
-        Some(entry) if rule.fitted_rows.is_some() => Ok(!entry.is_too_long()),
-        Some(entry) => entry.error.map_or(Ok(false), |error| Err(*error)),
     }
 }
 

@@ -88,7 +88,7 @@ fn building_ends_although_rows_are_appended_faster() {
 fn an_older_value_that_is_too_long_leaves_the_index_unused_until_it_is_mended() {
     let mut database = Database::new("CREATE TABLE copied (port text, id int, t text, PRIMARY KEY (port, id))");
     database.run_at("NLRTM", "INSERT INTO copied VALUES ('NLRTM', 1, repeat('x', 9000)), ('NLRTM', 2, 'y')");
-    database.run("CREATE INDEX CONCURRENTLY ON copied (t)").unwrap();
+    database.run("CREATE INDEX ON copied (t)").unwrap();
     database.build_indexes(1);
     assert_eq!(database.answer(&format!("{STATES} WHERE state <> 'ready'")), "NLRTM,failed");
     assert_eq!(database.answer("SELECT id FROM copied WHERE t > 'x'"), "1;2");

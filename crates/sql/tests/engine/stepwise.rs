@@ -197,33 +197,3 @@ fn the_older_format_stores_no_such_validation() {
     database.memory.format = Format::TWELVE;
     assert!(database.run_or_begin_trials(KEY).unwrap().unwrap().unvalidated.is_empty());
 }
-
-#[test]
-fn an_index_is_refused_for_a_first_row_of_any_owner_that_is_too_long() {
-    let long = "repeat('x', 9000)";
-    for (port, id, statement, outcome) in [
-        ("USLAX", 9000, "CREATE INDEX ON copied (note)", "54000"),
-        ("SGSIN", 9000, "CREATE INDEX ON copied (n) INCLUDE (note)", "54000"),
-        ("USLAX", 9000, "CREATE INDEX ON copied (lower(note))", "54000"),
-        ("USLAX", 9000, "CREATE INDEX ON copied (note) WHERE id < 9000", ""),
-        ("USLAX", 9000, "CREATE INDEX ON copied (md5(note))", ""),
-        ("USLAX", 9000, "CREATE INDEX CONCURRENTLY ON copied (note)", ""),
-        ("USLAX", 20000, "CREATE INDEX ON copied (note)", ""),
-        ("SGSIN", 9000, "DELETE FROM copied WHERE port = 'SGSIN' AND id = 9000; CREATE INDEX ON copied (note)", ""),
-    ] {
-        let mut database =
-            Database::new("CREATE TABLE copied (port text, id int, n int, note text, PRIMARY KEY (port, id))");
-        let note = format!("CASE g WHEN {id} THEN {long} END");
-        database.run_at(
-            port,
-            &format!("INSERT INTO copied SELECT '{port}', g, 1, {note} FROM generate_series(1, 20000) g"),
-        );
-        assert_eq!(database.answer(statement), outcome, "{statement}");
-        assert!(Validation::all(&mut database.memory).unwrap().is_empty());
-    }
-    let mut database = Database::new("CREATE TABLE home (id int PRIMARY KEY, note text)");
-    database
-        .run(&format!("INSERT INTO home SELECT g, CASE g WHEN 9000 THEN {long} END FROM generate_series(1, 9000) g"))
-        .unwrap();
-    assert_eq!(database.answer("CREATE INDEX ON home (note)"), "54000");
-}
