@@ -138,6 +138,9 @@ impl Leader {
             "adopting a step of a change of placement"
         );
         let next = self.context.at_step(step, change.clone());
+        if has_gone_back {
+            gone_back::require_no_inheritance(&self.context, &next)?;
+        }
         let mut tables = BTreeSet::new();
         if matches!(step.stage, Stage::Announce | Stage::Clear | Stage::Settled) {
             tables = tables_in(&*host.replica.view.store)?;

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use tidemark_base::{Fragment, LayoutId, Placement, PlacementSpec, SiteId, Stage, TableId};
 use tidemark_wire::change::Step;
 
+use crate::DiskError;
 use crate::context::Context;
+use crate::remains::advice_on_lost_disks;
 
 /// Whether only lost disks explain that the site never switched to the placement which `step` has `presumed`. A site that was merely away
 /// can skip a change that was undone or only closed a retirement, or go from its fence to a removal.
@@ -18,6 +20,22 @@ pub(super) fn has_lost_a_change(own: &Context, step: Step, presumed: &PlacementS
     let closed = |spec| PlacementSpec { loss: None, other_losses: Vec::new(), ..spec };
     let differs = closed(own.base_plan.placement.spec().renewed_as(presumed)) != closed(presumed.clone());
     step.stage == Stage::Settled && step.serial > 0 || was_there && !is_fenced && differs
+}
+
+/// Fails if the site has been given rows to write in the change that it lost. Their former writers have dropped them on its word.
+pub(super) fn require_no_inheritance(own: &Context, next: &Context) -> Result<(), DiskError> {
+    let is_inherited = |owner| {
+        let (before, after) = (own.placement().writers(owner), next.placement().writers(owner));
+        after.contains(&own.site) && (!before.contains(&own.site) || before.iter().any(|it| !after.contains(it)))
+    };
+    if next.placement().holdings(own.site).any(|(layout, owner, _)| layout >= LayoutId::PRIVATE && is_inherited(owner))
+    {
+        return Err(DiskError::Failed(format!(
+            "this site's disks are from before a change in who writes its rows; restore their later state. {}",
+            advice_on_lost_disks(own.name(own.site))
+        )));
+    }
+    Ok(())
 }
 
 /// The writers of the copies that are new or eager under `next`, or have other writers than they had.
