@@ -11,6 +11,6 @@ all its pages, so no two can wait for each other. The pool is not a role's, or a
 
 **Siblings.** 64 consumers with a backlog in many tables could each have kept 16 MiB of pages. They get 1 MiB once the pool is half full.
 
-**Cost.** Two rows of 30 MB are sent at a time. A consumer that stops reading in the middle of one keeps its share until it is taken for gone.
+**Cost.** Two rows of 30 MB are sent at a time. A consumer that stops reading in the middle of one keeps its share [for 20 s](busy_consumers_of_wide_row_stop_other_slots.md).
 
 **Test.** The script of this name.

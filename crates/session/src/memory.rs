@@ -4,6 +4,7 @@
 //! terminals hold, such as answers that they never fetch, a writer's message still fits. No one role can fill its pool.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use tidemark_base::{MemoryPool, Reservation, SHARE_PER_FREE, Workload};
 use tidemark_executor::Answer;
@@ -24,12 +25,14 @@ pub struct ClientPools {
     write: Arc<MemoryPool>,
     /// For the changes on their way to all consumers of slots, whatever their roles.
     pub consumers: Arc<MemoryPool>,
+    /// How often one of those has had to wait for room.
+    pub consumers_waits: AtomicU64,
 }
 
 /// A role that is alone in its pool can hold `role_bytes_max`.
 pub fn client_pools(role_bytes_max: usize) -> ClientPools {
     let pool = || MemoryPool::strict(role_bytes_max + role_bytes_max / SHARE_PER_FREE, GRAIN_BYTES);
-    ClientPools { read: pool(), confined: pool(), write: pool(), consumers: pool() }
+    ClientPools { read: pool(), confined: pool(), write: pool(), consumers: pool(), consumers_waits: AtomicU64::new(0) }
 }
 
 impl ClientPools {

@@ -163,14 +163,13 @@ impl<'run> Compiler<'run> {
 
     /// A bare name that is no column's and no variable's may be a relation's.
     pub fn name_or_row(&mut self, name: &Name) -> Result<Typed> {
+        if let Some(row) = self.gathered_row(name)? {
+            return Ok(row);
+        }
         match self.name(name) {
             Err(error) if name.qualifier.is_none() && error.code == sqlstate::UNDEFINED_COLUMN => {
-                match self.gathered_row(name)? {
-                    Some(row) => Ok(row),
-                    None => Ok(self.whole_row(&name.name, Self::row_value)?.ok_or(error)?),
-                }
+                Ok(self.whole_row(&name.name, Self::row_value)?.ok_or(error)?)
             }
-            Err(error) if error.code == sqlstate::UNDEFINED_COLUMN => Ok(self.gathered_row(name)?.ok_or(error)?),
             typed => Ok(typed?),
         }
     }

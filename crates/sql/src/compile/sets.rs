@@ -172,9 +172,12 @@ impl Compiler<'_> {
     /// The row whose fields [`Self::spread_rows`] has made columns of, if `name` means one.
     pub fn gathered_row(&mut self, name: &Name) -> Result<Option<Typed>> {
         let prefix = format!("{}{FIELD_SEPARATOR}", name.name);
-        let relations = self.scopes.iter().rev().flat_map(|scope| &scope.relations);
-        let fields: Vec<_> = relations
-            .filter(|relation| name.qualifier.as_ref().is_none_or(|it| relation.is_called(it)))
+        let is_meant = |relation: &&Relation| name.qualifier.as_ref().is_none_or(|it| relation.is_called(it));
+        let has_plain_column = |relation: &Relation| relation.columns.iter().any(|it| it.name == name.name);
+        let scopes = self.scopes.iter().rev().map(|scope| scope.relations.iter().filter(is_meant));
+        let fields: Vec<_> = scopes
+            .take_while(|relations| !relations.clone().any(has_plain_column))
+            .flatten()
             .map(|it| {
                 Vec::from_iter(it.columns.iter().filter_map(|it| it.name.strip_prefix(&prefix)).map(String::from))
             })

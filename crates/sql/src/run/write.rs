@@ -190,6 +190,7 @@ impl<'run> Machine<'run> {
             self.remove_entries(write, entries)?;
             return self.returning(write, sink).map(|()| true);
         };
+        self.require_unwritten(key, "updated")?;
         let Some(mut pending) = self.changed(write, change, key)? else { return Ok(false) };
         self.require_unwritten(key, "updated")?;
         self.leave(write, &mut pending)?;

@@ -4,6 +4,7 @@
 //! fails if another sender has taken the slot.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Buf;
@@ -29,6 +30,8 @@ const SURVEY_SHARE: u32 = 10;
 /// A consumer that is silent for this long is asked to answer, and after the second is taken for gone.
 const ASK_AFTER: Duration = Duration::from_secs(10);
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// For how long a consumer may read nothing, while it holds more than its least room and others wait for some.
+const STALL_MAX: Duration = Duration::from_secs(20);
 const RESTARTS_MAX: usize = 1024;
 /// The [room](Decoder::room) that a consumer always has, and what it gets while the consumers' pool is under half full.
 const ROOM_BYTES_MIN: usize = 1 << 20;
@@ -132,10 +135,12 @@ impl<H: Host> Session<H> {
         let mut next_survey = None;
         loop {
             let is_survey = work.need == Need::Stretch;
-            if self.attend(stream, next_survey.filter(|_| is_survey)).await? {
+            let holds_much = work.memory.bytes() > COPIES * ROOM_BYTES_MIN;
+            if self.attend(stream, next_survey.filter(|_| is_survey), holds_much).await? {
                 return Ok(());
             }
             if !work.make_room(self.runner.shared.limits.memory_bytes_max / 2) {
+                self.runner.shared.memory.consumers_waits.fetch_add(1, Ordering::Relaxed);
                 self.pause(PAUSE).await?;
                 continue;
             }
@@ -186,8 +191,8 @@ impl<H: Host> Session<H> {
     }
 
     /// Sends what there is, and listens to the consumer, at least `until` then. Returns whether it has sent CopyDone.
-    async fn attend(&mut self, stream: &mut Stream, until: Option<Moment>) -> Result<bool, Failure> {
-        let mut is_sent = true;
+    async fn attend(&mut self, stream: &mut Stream, until: Option<Moment>, holds_much: bool) -> Result<bool, Failure> {
+        let (mut is_sent, mut read_at) = (true, self.host().now());
         loop {
             let (now, time) = (self.host().now(), self.host().wall_clock().0);
             if is_sent && (stream.is_reply_due || now.since(stream.told_at) >= BEAT) {
@@ -198,7 +203,14 @@ impl<H: Host> Session<H> {
                 self.save(stream, None).await?;
             }
             // A consumer that is busy reads nothing, and its slot must be renewed all the same.
+            let (unsent, waits) = (self.replies.output.len(), self.consumers_waits());
             is_sent = self.runner.host.send_within(&mut self.replies.output, BEAT / 2).await?;
+            if is_sent || self.replies.output.len() < unsent {
+                read_at = now;
+            } else if holds_much && now.since(read_at) > STALL_MAX && self.consumers_waits() != waits {
+                let message = "the consumer has stopped reading, and others wait for the memory that it holds";
+                return Err(Hangup::from(SqlError::new(sqlstate::OUT_OF_MEMORY, message)).into());
+            }
             let left = until.filter(|_| is_sent).map_or(Duration::ZERO, |until| until.since(self.runner.host.now()));
             let has_input = self.host().receive(Some(left), true).await?;
             if self.take_feedback(stream)? {
@@ -212,6 +224,10 @@ impl<H: Host> Session<H> {
                 return Ok(false);
             }
         }
+    }
+
+    fn consumers_waits(&self) -> u64 {
+        self.runner.shared.memory.consumers_waits.load(Ordering::Relaxed)
     }
 
     /// Returns whether the consumer has sent CopyDone.
