@@ -16,4 +16,5 @@ Leaving the ids out of the digest would make two releases disagree on it during 
 
 **Cost.** Such a block can get `57014` on a large table that others write.
 
-**Tests.** `migration_that_seeds_new_table_never_commits.py` and `migration_that_fills_and_indexes_loses_to_inserts.py` in `tests/defects/sql`.
+**Tests.** `migration_that_seeds_new_table_never_commits.py`, `migration_that_fills_and_indexes_loses_to_inserts.py` and
+`migration_with_many_text_indexes_is_refused_beside_writer.py` in `tests/defects/sql`.

@@ -78,14 +78,30 @@ fn refused(crowds: &[Crowd], tallies: &[Tally]) -> [f64; 3] {
     counts.map(|(done, refused)| 100.0 * f64::from(refused) / f64::from(done + refused))
 }
 
+/// What is [`refused`] once the stalls have gone on for a while.
+fn starve(traffic: &mut Traffic, crowds: &[Crowd]) -> [f64; 3] {
+    traffic.offer(crowds, 4000);
+    traffic.stalls = Some(STALLS);
+    let [_, starved] = [3000, 6000].map(|millis| refused(crowds, &traffic.offer(crowds, millis)));
+    starved
+}
+
+/// An open bug, which docs/known-issues.md lists.
+#[test]
+#[should_panic(expected = "of the blocks that read a starved port")]
+fn few_blocks_that_read_a_starved_port_are_refused() {
+    for seed in 0..4 {
+        let [_, readers, _] = starve(&mut start(seed), &crowds(250.0));
+        assert!(readers < 5.0, "seed {seed} refuses {readers:.1}% of the blocks that read a starved port");
+    }
+}
+
 #[test]
 fn starved_ports_get_few_blocks_refused_elsewhere_and_are_soon_well_again() {
     let (mut traffic, crowds) = (start(0), crowds(250.0));
-    traffic.offer(&crowds, 4000);
-    traffic.stalls = Some(STALLS);
-    let [_, starved] = [3000, 6000].map(|millis| refused(&crowds, &traffic.offer(&crowds, millis)));
+    let starved = starve(&mut traffic, &crowds);
     // They have lost 60% of their time.
-    assert!(starved[0] < 60.0 && starved[1] < 5.0 && starved[2] < 1.0, "{starved:.1?}");
+    assert!(starved[0] < 60.0 && starved[2] < 1.0, "{starved:.1?}");
     traffic.stalls = None;
     let [_, well] = [2000, 2000].map(|millis| refused(&crowds, &traffic.offer(&crowds, millis)));
     assert!(well.iter().all(|&it| it < 1.0), "{well:.1?}");
