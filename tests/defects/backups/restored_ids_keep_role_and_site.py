@@ -10,7 +10,7 @@ from common import attempt, cluster, connect, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n"
 ROLES = ["gone", "Till 2", "desk"]
-MANY = 5000  # Several pages.
+MANY = 30000  # More than one call gives.
 LONG = ", repeat('x', 9000000)"
 PASSING = ["40001", "40003", "53T01", "55T01", "55T02", "57014"]
 
@@ -50,7 +50,7 @@ with cluster(TOML, "--memory", "256") as (folder, sites), cluster(TOML, "--memor
         insist(connect(sites[port]), f"SET tidemark.request_id = 'open'; INSERT INTO accounts VALUES ('{port}', 0)")
     first = pay_all(sites, [*ROLES, None])
     # Made directly, which is far quicker than so many commits.
-    many = f"array_agg('n' || n), array_agg(''::bytea) FROM generate_series(1, {MANY}) n"
+    many = f"array_agg(rpad('n' || n, 100, '.')), array_agg(''::bytea) FROM generate_series(1, {MANY}) n"
     insist(old, "SELECT tidemark.restore_request_ids('', ids, records) FROM (SELECT " + many + ") AS many (ids, records)")
     last = pay(old, "A", "z")
     pay(old, "A", "long", LONG)
@@ -65,7 +65,7 @@ with cluster(TOML, "--memory", "256") as (folder, sites), cluster(TOML, "--memor
     new, desk = connect(new_sites["A"]), log_in(new_sites["A"], "desk")
     expect("the repeats", pay_all(new_sites, [*ROLES[1:], None]), {who: it for who, it in first.items() if who[1] != "gone"})
     count = "SELECT count(*) FROM tidemark.request_ids('A', '\\x000000006e') WHERE request_id LIKE 'n%'"
-    expect("a page of ids", insist(new, count), [(2048,)])
+    expect("the ids of one call", insist(new, count), [(10 * 2048,)])  # The whole pages that make 4 MiB.
     expect("an id after the first page", pay(new, "A", "z"), last)
     expect("the long answer", pay(new, "A", "long", LONG), "55T05")
     expect("another request", pay(new, "A", "z", ", 1"), "55T06")
