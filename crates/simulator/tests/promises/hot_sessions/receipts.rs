@@ -245,6 +245,7 @@ fn a_backup_without_the_port_is_given_every_id_in_its_bales() {
         let replies = it.ask(session, &query);
         assert!(!replies.contains('!'), "{replies}");
         let rows = Vec::from_iter(replies.split(['[', ']']).filter_map(|row| row.strip_prefix("\\x")?.split_once(' ')));
+        assert_eq!(rows.len(), MANY as usize - ids.len(), "after {after:?}");
         // One call gives them all, so this goes on from a place in the middle.
         let Some((place, _)) = rows.get(MANY as usize / 2).or(rows.last()) else { break };
         (after, pages) = (format!("\\x{place}"), pages + 1);
