@@ -87,6 +87,8 @@ with cluster(TOML, "--memory", "256") as (folder, sites):
     # C writes its cache back, which collects old versions, and forgets the cache.
     pad("C", "C", 30)
     restart_with(folder, sites["C"], sites["C"]["nodes"][0])
+    # Without B it cannot tell that its disk is the latest, and so confirms no backup.
+    await_true(lambda: tidemark(folder, "resume", "C").returncode == 0, "C was not resumed")
     saved = f"{folder}/../saved"
     await_true(lambda: tidemark(folder, "backup", saved, "--without", "B").returncode == 0, "the backup failed")
     ids = sorted(line.split("\t")[1] for line in open(f"{saved}/table-1.txt") if line.startswith("G\t"))
