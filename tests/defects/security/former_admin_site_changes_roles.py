@@ -55,9 +55,7 @@ with deployment("AB", "[copies.notes]\nA = ['B']\n[settings]\nadmin_sites = ['A'
     (_, origin, (_, writes, *_), voters, *_), (number, _, ((tick, rank, counter), *_), *_) = changes[0][0], changes[-1][0]
     a.send(ask(number + 1, [DECIDED, [[signed([number + 1, origin, [[tick + 1, rank, counter], writes], voters])]]]))
     await_from_a(lambda kind, it: kind == SURVEY and it[0] == ECHO, [SURVEY, [[PROBE, [0]]]])
-    # A has restarted without B, and so confirms no read. The control shows that a change appears in this time.
-    has_intruder, deadline = False, time.monotonic() + 5
-    while not has_intruder and time.monotonic() < deadline:
-        has_intruder = cluster.run("A", "SELECT count(*) FROM pg_roles WHERE rolname = 'intruder'") != [(0,)]
-        time.sleep(0.1)
+    # A has restarted without B, and confirms no read until it is told that its disk is the latest.
+    tidemark(cluster.operator, "resume", "A", check=True)
+    has_intruder = cluster.has_role("A", "intruder")
     verdict(has_intruder, f"after {number} changes, A has {'taken' if has_intruder else 'refused'} one that only B has signed")
