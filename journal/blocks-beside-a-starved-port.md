@@ -29,7 +29,7 @@ A lone block, and a network of two ports, keep the clock standing as before.
 
 The test as it stands has a slightly different run, with 31, 3.2 and 0.1%. So the gain at the starved ports themselves is uncertain, and the test does not hold them to it.
 After unrelated changes the same seed gave 27.2, 5.8 and 0.1%, which broke the test's bound of 5% for blocks that read a starved port. We had taken one lucky run for the
-system's figure. That bound is now an expected failure of its own, and no cure has been tried.
+system's figure. That bound is now an expected failure of its own, and no cure has been tried. A bound of 10% still guards against the old 15.
 
 On 32 cores, `orm` ran on `dense` at 22,000 a second, with AEJEA and LKCMB stopped for 100 ms in every 200. One trial build had a switch, and each run took 7 s after 6.
 

@@ -32,3 +32,9 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - `mixed` at peak had 14 of `55T02` in one run, with no older build beside it.
 - A pipeline that is forwarded and also makes a temporary table got `42P01` in place of a refusal, with no effect. [The test of ways](sameness.md) saw it once. It repeats from that script, but not from a short one.
 - With no fault and no rival, a block's COMMIT waited until its `statement_timeout` of 100 s. It had a request id, an UPDATE of another port's rows and a temporary table. [The test of ways](sameness.md) saw it once, on an overloaded machine, and neither a replay nor 50 repeats of that block did.
+
+## From the tests of old disks and triggers
+
+- A site that only gains copies may take a `switch` on a disk from before its fill ended. So may an heir on a disk from the last `fence`. Both were only reasoned.
+- With a BEFORE trigger, an UPDATE of a row that its own `WITH` has updated gets `27000`. PostgreSQL gives no error.
+- In seeds with short streams, the simulator excuses every site's `Unknown` and `Unreachable` until 5 s after any reseed. That is wider than its cause, which is one peer's `55T01`.

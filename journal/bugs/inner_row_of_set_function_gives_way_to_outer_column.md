@@ -8,6 +8,8 @@
 
 **Fix.** `gathered_row` looks first, in the scopes inside the nearest that has such a column.
 
+**Left.** Such a row takes no part in the checks of ambiguity (`row_of_set_function_is_never_ambiguous`). For a PL/pgSQL variable of its name, that came with this fix.
+
 **Cost.** One more pass over the columns for each name, when a statement is compiled.
 
 **Test.** `tests/defects/sql/inner_row_of_set_function_gives_way_to_outer_column.py`.

@@ -138,7 +138,7 @@ impl Leader {
             "adopting a step of a change of placement"
         );
         let next = self.context.at_step(step, change.clone());
-        if has_gone_back {
+        if has_gone_back || gone_back::has_lost_its_fence(&self.context, step) {
             gone_back::require_no_inheritance(&self.context, &next)?;
         }
         let mut tables = BTreeSet::new();

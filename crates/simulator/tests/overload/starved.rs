@@ -101,7 +101,7 @@ fn starved_ports_get_few_blocks_refused_elsewhere_and_are_soon_well_again() {
     let (mut traffic, crowds) = (start(0), crowds(250.0));
     let starved = starve(&mut traffic, &crowds);
     // They have lost 60% of their time.
-    assert!(starved[0] < 60.0 && starved[2] < 1.0, "{starved:.1?}");
+    assert!(starved[0] < 60.0 && starved[1] < 10.0 && starved[2] < 1.0, "{starved:.1?}");
     traffic.stalls = None;
     let [_, well] = [2000, 2000].map(|millis| refused(&crowds, &traffic.offer(&crowds, millis)));
     assert!(well.iter().all(|&it| it < 1.0), "{well:.1?}");

@@ -22,6 +22,12 @@ pub(super) fn has_lost_a_change(own: &Context, step: Step, presumed: &PlacementS
     step.stage == Stage::Settled && step.serial > 0 || was_there && !is_fenced && differs
 }
 
+/// Whether `step` is a switch, and the site lacks the fence just before it. A switch is issued only on every site's word at that fence.
+pub(super) fn has_lost_its_fence(own: &Context, step: Step) -> bool {
+    let is_behind = |it: Step| it.change == step.change && it.stage < Stage::Switch && it.serial + 1 < step.serial;
+    step.stage == Stage::Switch && own.step().is_some_and(is_behind)
+}
+
 /// Fails if the site has been given rows to write in the change that it lost. Their former writers have dropped them on its word.
 pub(super) fn require_no_inheritance(own: &Context, next: &Context) -> Result<(), DiskError> {
     let is_inherited = |owner| {
