@@ -8,7 +8,7 @@ Alone in the cluster it got `40001` at every try. Beside ten inserts a second, s
 **Cause.** A validation is committed apart, and takes its id from the catalog's one counter. When the block runs again after the verdicts, its new sequence
 or type has a later id. An answer's digest covers that id, so the INSERT's answer no longer held.
 
-**Fix.** A plain `CREATE INDEX` [waits for no validation](create_index_succeeds_over_row_that_it_cannot_hold.md) again. A transaction that has written a sequence
+**Fix.** A plain `CREATE INDEX` [waits for no validation](create_index_succeeds_over_row_that_it_cannot_hold.md) again. A transaction that has drawn an id and written a sequence
 or a type proves a constraint on one site's table by one scan, as in `d35c3701`.
 
 **Left.** A constraint on a table of several sites needs a validation, so there such a block still gets `40001`, as in `d35c3701`. The cure is a second counter for validations' ids.

@@ -308,10 +308,11 @@ impl<'run> Catalog<'run> {
         self.access.has_written(&key(INDEX, &index.name))
     }
 
-    /// Whether this transaction has made or changed a sequence or a type. Answers can show the id of either.
-    pub fn has_written_sequence_or_type(&self) -> bool {
-        let kinds = [SEQUENCE, TYPE].map(|kind| Fragment::SCHEMA.key(&[kind]));
-        self.access.keys_written(Fragment::SCHEMA).iter().any(|key| kinds.iter().any(|kind| key.starts_with(kind)))
+    /// Whether this transaction has drawn an id, and written a sequence or a type. Answers can show the id of either.
+    pub fn may_have_made_sequence_or_type(&self) -> bool {
+        let written = self.access.keys_written(Fragment::SCHEMA);
+        let has_written = |kind| written.iter().any(|key| key.starts_with(&Fragment::SCHEMA.key(&[kind])));
+        has_written(LAST_SERIAL) && (has_written(SEQUENCE) || has_written(TYPE))
     }
 
     pub fn free_name(&mut self, index: &Index) -> Result<(), Stop> {

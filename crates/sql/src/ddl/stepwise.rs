@@ -82,7 +82,7 @@ pub fn prove(
         && !rule.reference.zip(keeping.as_ref()).is_some_and(|it| is_begun(&it.0.parent, it.1))
     {
         // A validation takes the next id, so the transaction would resume with other ids than it may have shown.
-        if on_trial.is_none() && catalog.has_written_sequence_or_type() {
+        if on_trial.is_none() && catalog.may_have_made_sequence_or_type() {
             return Ok(false);
         }
         let Some(sample) = sample_if_large(table, catalog)? else { return Ok(false) };
