@@ -28,8 +28,13 @@ A lone block, and a network of two ports, keep the clock standing as before.
 | that, but standing until the clock is 150 ms late; 300 | 33; 40 | 13; 12 | 6.1; 6.6 |
 
 The test as it stands has a slightly different run, with 31, 3.2 and 0.1%. So the gain at the starved ports themselves is uncertain, and the test does not hold them to it.
-After unrelated changes the same seed gave 27.2, 5.8 and 0.1%, which broke the test's bound of 5% for blocks that read a starved port. We had taken one lucky run for the
-system's figure. That bound is now an expected failure of its own, and no cure has been tried. A bound of 10% still guards against the old 15.
+
+**Runs of one seed differ, and we do not know why.** So each row above is one draw, and rows that are close say nothing. We first blamed unrelated changes, when the test broke its
+bounds of 5% and 1% elsewhere. Thirteen runs of seed 0 gave 14 to 39%, 0.4 to 6.2% and 0 to 1.7%, and five broke a bound. Two processes of one program differ, also with no randomised
+addresses. No cure has been tried. Repeats in one process broke no bound in 280 s, which suggests a source that is drawn once for each process.
+
+**Seed 0 is a kind one.** Elsewhere, seed 1 had 16 and 22% of the readers refused and 5.5 and 6.6% of the rest, and seed 2 had 2.3 and 10% of the readers. The old logic was not run on
+those. So the collapse is lessened and not cured. The first bounds are an expected failure, and seed 0 is held only to 10% and 5%, which guards against its old 15 and 9.9.
 
 On 32 cores, `orm` ran on `dense` at 22,000 a second, with AEJEA and LKCMB stopped for 100 ms in every 200. One trial build had a switch, and each run took 7 s after 6.
 

@@ -38,3 +38,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - A site that only gains copies may take a `switch` on a disk from before its fill ended. So may an heir on a disk from the last `fence`. Both were only reasoned.
 - With a BEFORE trigger, an UPDATE of a row that its own `WITH` has updated gets `27000`. PostgreSQL gives no error.
 - In seeds with short streams, the simulator excuses every site's `Unknown` and `Unreachable` until 5 s after any reseed. That is wider than its cause, which is one peer's `55T01`.
+- Runs of one seed of [the starved ports](blocks-beside-a-starved-port.md) differ. The other tests of overload use the same harness, and may differ too.
